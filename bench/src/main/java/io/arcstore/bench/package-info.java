@@ -1,0 +1,5 @@
+/** Benchmark workloads and drivers. */
+@NullMarked
+package io.arcstore.bench;
+
+import org.jspecify.annotations.NullMarked;
