@@ -234,21 +234,6 @@
       </plugins>
     </pluginManagement>
     <plugins>
-      <!-- Compiles and tests with an installed JDK 25 when Maven itself runs on an older JDK. -->
-      <plugin>
-        <artifactId>maven-toolchains-plugin</artifactId>
-        <version>3.3.0</version>
-        <configuration>
-          <version>[25,)</version>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>select-jdk-toolchain</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
       <!-- Runs the *IT tests after packaging. Those that start processes belong in cli or verification. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
@@ -286,6 +271,32 @@
   </build>
 
   <profiles>
+    <!-- Compiles and tests with an installed JDK 25 when Maven itself runs on an older JDK. -->
+    <profile>
+      <id>select-jdk</id>
+      <activation>
+        <jdk>(,25)</jdk>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-toolchains-plugin</artifactId>
+            <version>3.3.0</version>
+            <configuration>
+              <version>[25,)</version>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>select-jdk-toolchain</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
     <!-- Error Prone, NullAway and the format check, with warnings as errors. Off by default because it is slow. -->
     <profile>
       <id>lint</id>
