@@ -52,7 +52,7 @@
                   <directory>${project.build.directory}</directory>
                   <includes>
                     <include>arcstore-cli.jar</include>
-                    <include>lib/*.jar</include>
+                    <include>lib/**</include>
                   </includes>
                 </fileset>
               </filesets>
@@ -71,6 +71,21 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <!-- Otherwise each node extracts this library to a temporary file on start, and leaks it when killed. -->
+          <execution>
+            <id>unpack-native-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>rocksdbjni</includeArtifactIds>
+              <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so</includes>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
               <silent>true</silent>
             </configuration>
           </execution>
