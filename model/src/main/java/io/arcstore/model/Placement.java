@@ -1,0 +1,34 @@
+package io.arcstore.model;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of the arc table: the descriptor that the arc last reported, and the orders that it has still to carry out.
+ * The leader of the arc reads the orders and commits them in its own log. A move and a split are never pending together.
+ *
+ * @param updatedEpoch the epoch that last changed this row
+ * @param desiredFence pending while its epoch is above that of the fence of {@code arc}
+ */
+public record Placement(
+        long updatedEpoch,
+        Arc arc,
+        String preferredLeader,
+        Fence desiredFence,
+        @Nullable Move move,
+        @Nullable Split split) {
+    /** Returns the owners after the pending move, if there is one. */
+    public List<String> getTargetOwners() {
+        return move == null ? arc.owners() : move.targetOwners();
+    }
+
+    /** Returns every node that may hold a voting replica. Any other node deletes its replica. */
+    public List<String> getInvolvedNodes() {
+        return move == null
+                ? arc.owners()
+                : Stream.concat(arc.owners().stream(), move.involvedNodes().stream())
+                        .distinct()
+                        .toList();
+    }
+}

@@ -1,0 +1,88 @@
+package io.arcstore.model;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A point of the ownership space, ordered by unsigned bytes: the encoding of a coordinate (see {@link PositionCodec}),
+ * or a boundary between such encodings. It has at least {@link #HASH_BYTES} bytes, which nobody modifies.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Position(byte[] bytes) implements Comparable<Position> {
+    public static final int HASH_BYTES = Long.BYTES;
+    /** The inclusive lower bound of all document positions. */
+    public static final Position MIN = fromHash(0);
+    /** The exclusive upper bound of all document positions. */
+    public static final Position MAX = fromHash(-1).getSubtreeEnd();
+
+    public Position {
+        if (bytes.length < HASH_BYTES) {
+            throw new IllegalArgumentException(
+                    "position has " + bytes.length + " bytes; expected at least " + HASH_BYTES);
+        }
+    }
+
+    /** Returns the boundary just before the roots whose hash is {@code hash}, read as an unsigned number. */
+    public static Position fromHash(long hash) {
+        return new Position(ByteBuffer.allocate(HASH_BYTES).putLong(hash).array());
+    }
+
+    public long getRootHash() {
+        return ByteBuffer.wrap(bytes).getLong(0);
+    }
+
+    /** Returns the smallest greater position, which precedes every descendant. */
+    public Position getSuccessor() {
+        return new Position(Arrays.copyOf(bytes, bytes.length + 1));
+    }
+
+    /** Returns the boundary just after every descendant. */
+    public Position getSubtreeEnd() {
+        byte[] end = Arrays.copyOf(bytes, bytes.length + 1);
+        end[bytes.length] = (byte) 0xFF;
+        return new Position(end);
+    }
+
+    public Position getPrefix(int length) {
+        return length >= bytes.length ? this : new Position(Arrays.copyOf(bytes, length));
+    }
+
+    public boolean startsWith(Position prefix) {
+        int length = prefix.bytes.length;
+        return bytes.length >= length && Arrays.equals(bytes, 0, length, prefix.bytes, 0, length);
+    }
+
+    public boolean isBefore(Position other) {
+        return compareTo(other) < 0;
+    }
+
+    public static Position min(Position first, Position second) {
+        return first.isBefore(second) ? first : second;
+    }
+
+    public static Position max(Position first, Position second) {
+        return first.isBefore(second) ? second : first;
+    }
+
+    @Override
+    public int compareTo(Position other) {
+        return Arrays.compareUnsigned(bytes, other.bytes);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Position position && Arrays.equals(bytes, position.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().formatHex(bytes);
+    }
+}

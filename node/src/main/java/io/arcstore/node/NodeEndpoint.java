@@ -1,0 +1,36 @@
+package io.arcstore.node;
+
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.protocol.PeerFrame;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inputs of a node, all called on its event loop. An exception from any of them, or from a task or callback of the
+ * node, is a broken invariant: the host must stop the process.
+ */
+public interface NodeEndpoint {
+    /** Recovers from the stores and starts the timers. It precedes all other calls. */
+    void start();
+
+    /** Handles a client request, whose content is not trusted. {@code responder} is called at most once, perhaps at once. */
+    void onRequest(Request request, Consumer<Response> responder);
+
+    void onPeerFrame(String peerId, PeerFrame frame);
+
+    /** Reports that the connection to a peer was reset or refused, which starts failover at once. */
+    void onPeerDisconnected(String peerId);
+
+    /** Returns null until the node is initialized or has adopted a topology. */
+    @Nullable
+    Topology getTopology();
+
+    /** Adopts a committed topology, with which an empty node joins a cluster. It never creates an arc. */
+    void adoptTopology(TopologyDelta delta);
+
+    /** Hands over every leadership, then calls {@code onStopped}, after a few seconds at most. */
+    void prepareToStop(Runnable onStopped);
+}

@@ -1,0 +1,31 @@
+package io.arcstore.node;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The local tuning of a node. None of these values affects correctness; the simulator shrinks them to reach rare paths.
+ *
+ * @param cacheBytes the size of the cache of recently read roots
+ * @param retainedLogBytes how many bytes of applied entries stay in memory for replicas that are behind
+ * @param checkpointBytes how many bytes are logged between two truncations of the shared log
+ * @param maxRecordedResults how many write results an arc keeps for retries; equal on all nodes
+ * @param demotionNanos how long a voter is unreachable before its seat is vacated
+ */
+public record NodeOptions(
+        long cacheBytes,
+        long retainedLogBytes,
+        long checkpointBytes,
+        int snapshotChunkBytes,
+        int maxRecordedResults,
+        long demotionNanos) {
+    /** Returns the production values for a process with {@code heapBytes} of heap. */
+    public static NodeOptions createDefault(long heapBytes) {
+        return new NodeOptions(
+                heapBytes * 2 / 5,
+                heapBytes / 8,
+                Math.min(heapBytes / 4, 256 << 20),
+                512 << 10,
+                32_768,
+                TimeUnit.SECONDS.toNanos(10));
+    }
+}

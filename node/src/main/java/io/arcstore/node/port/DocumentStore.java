@@ -1,0 +1,30 @@
+package io.arcstore.node.port;
+
+import io.arcstore.model.Usage;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * The applied state of all arcs of a node: documents by lane and position, and metadata by key. Writes, snapshots and
+ * flushes take effect in call order. After a crash it holds a prefix of the written batches that includes everything
+ * flushed. A failed write stops the node.
+ */
+public interface DocumentStore extends StoreReader {
+    /** Passes each metadata key and value to {@code consumer}, in unsigned key order. It is called before any write. */
+    void loadMetadata(BiConsumer<byte[], byte[]> consumer);
+
+    /** Writes {@code batch} atomically. Callbacks run in call order, once reads see the batch. */
+    void write(List<StoreOperation> batch, Runnable onWritten);
+
+    /** Makes all earlier writes durable. */
+    void flush(Runnable onDurable);
+
+    /** Opens a snapshot of exactly the batches passed to {@link #write} so far. */
+    StoreSnapshot openSnapshot();
+
+    /** Returns the usage of a tracked arc, as of the batches written; zero if it is not tracked. */
+    Usage getUsage(long arcId);
+
+    /** Returns false while {@link #getUsage} is only an estimate, because the store is still measuring the arc. */
+    boolean isUsageExact(long arcId);
+}

@@ -1,0 +1,35 @@
+package io.arcstore.node.port;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Stripe;
+import io.arcstore.model.Usage;
+
+/** One step of an atomic batch. A lane is a number from 0 to {@link Stripe#MAX_COUNT}. */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface StoreOperation {
+    /** Inserts or replaces a document, and updates the usage of {@code arcId} if that is tracked. */
+    record PutDocument(long arcId, int lane, StoredDocument document) implements StoreOperation {}
+
+    /** Deletes a document if it exists, and updates the usage of {@code arcId} if that is tracked. */
+    record DeleteDocument(long arcId, int lane, Position position) implements StoreOperation {}
+
+    /** Deletes any number of documents, and updates the usage of {@code arcId} if that is tracked. */
+    record DeleteInterval(long arcId, int lane, Interval interval) implements StoreOperation {}
+
+    /** Inserts or replaces a metadata value. */
+    record PutMetadata(byte[] key, byte[] value) implements StoreOperation {}
+
+    /** Deletes a metadata value if it exists. */
+    record DeleteMetadata(byte[] key) implements StoreOperation {}
+
+    /**
+     * Starts, or restarts, counting the documents of an arc. The count survives restarts. Existing documents are
+     * measured in the background; until then the usage is {@code estimate} plus the later changes.
+     */
+    record TrackUsage(long arcId, int lane, Interval interval, Usage estimate) implements StoreOperation {}
+
+    /** Stops counting the documents of an arc. */
+    record UntrackUsage(long arcId) implements StoreOperation {}
+}

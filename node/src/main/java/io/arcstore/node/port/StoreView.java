@@ -1,0 +1,15 @@
+package io.arcstore.node.port;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import org.jspecify.annotations.Nullable;
+
+/** A consistent state of the documents. It is valid only inside the task that received it. */
+public interface StoreView {
+    @Nullable
+    StoredDocument findDocument(int lane, Position position);
+
+    /** Opens a cursor before the first document of a non-empty {@code interval}, in the given direction. */
+    DocumentCursor openCursor(int lane, Interval interval, boolean isDescending);
+}

@@ -1,0 +1,55 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Position;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.raft.RaftMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A one-way message between nodes. */
+public sealed interface PeerMessage {
+    /**
+     * Liveness of a node pair, which stands in for the heartbeats of all their arcs.
+     *
+     * @param isReceiving whether the sender has recently heard from the receiver
+     * @param leadershipDigest a hash of the arcs and terms in which the sender leads the receiver
+     */
+    record Heartbeat(boolean isReceiving, boolean isDiskHealthy, long leadershipDigest) implements PeerMessage {}
+
+    /** Sent when the digest of a heartbeat does not match; answered with {@link LedArcs}. */
+    record LeadershipQuery() implements PeerMessage {}
+
+    /** The arcs in which the sender leads the receiver. */
+    record LedArcs(List<Long> arcIds) implements PeerMessage {}
+
+    /** A consensus message of one arc. */
+    record Consensus(long arcId, RaftMessage message) implements PeerMessage {}
+
+    /** Asks a witness about reads that have already arrived at the sender. {@code round} never repeats. */
+    record ReadProbe(long round, List<ProbeQuery> queries) implements PeerMessage {}
+
+    /** One answer for each query of the probe, in order. */
+    record ReadProbeReply(long round, List<ProbeAnswer> answers) implements PeerMessage {}
+
+    /** Asks for the next chunk of a snapshot. The first request of a transfer has no {@code after}. */
+    record SnapshotRequest(
+            long arcId, long transferId, @Nullable Position after) implements PeerMessage {}
+
+    /** Answers the request with the same {@code after}. Only the first chunk has the encoded arc state in its header. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record SnapshotChunk(
+            long arcId, long transferId, @Nullable Position after, byte[] header, ScanResult content)
+            implements PeerMessage {}
+
+    /** Asks for a {@link TopologyUpdate}. */
+    record TopologyQuery(long baseEpoch) implements PeerMessage {}
+
+    /** Committed changes of the topology. */
+    record TopologyUpdate(TopologyDelta delta) implements PeerMessage {}
+
+    /** A request that one node makes of another. */
+    record Call(long callId, Request request) implements PeerMessage {}
+
+    /** The response to a {@link Call}. */
+    record CallReply(long callId, Response response) implements PeerMessage {}
+}

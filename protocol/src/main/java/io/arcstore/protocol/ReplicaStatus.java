@@ -1,0 +1,29 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Usage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one replica, as its own node sees it.
+ *
+ * @param lastSplitPieces the other arcs that the last split of {@code arc} created, as they were then
+ * @param isVoter false while the replica recovers after a restart, or catches up as a learner
+ * @param isUsageExact false while the store is still measuring the arc
+ * @param liveVoters on a leader that has committed in its term, the reachable nodes that currently vote; else empty
+ * @param awaitedNodes while the arc cannot elect a leader, the unreachable nodes that it waits for
+ * @param readCount reads served by this replica instance
+ * @param writeCount mutations applied by this replica instance
+ */
+public record ReplicaStatus(
+        Arc arc,
+        List<Arc> lastSplitPieces,
+        @Nullable String leader,
+        boolean isVoter,
+        Usage usage,
+        boolean isUsageExact,
+        List<String> liveVoters,
+        List<String> awaitedNodes,
+        long readCount,
+        long writeCount) {}

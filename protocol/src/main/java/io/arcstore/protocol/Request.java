@@ -1,0 +1,67 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Position;
+import io.arcstore.model.TopologyDelta;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call from a client, or from a node that acts as one. It gets at most one {@link Response}. */
+public sealed interface Request
+        permits Request.Read,
+                Request.Write,
+                Request.GetTopology,
+                Request.GetNodeStatus,
+                Request.Initialize,
+                Request.DeclareNodesLost,
+                ControllerRequest {
+    /**
+     * One linearizable snapshot of several scans; any voting owner answers with a {@link Response.ReadResult}.
+     *
+     * <p>With a {@code root}, all scans lie in its subtree. The request goes to the arc that encloses all scans or, if
+     * none does, to the arc that contains {@code root}, which coordinates the pieces.
+     *
+     * <p>Without a root, the scans are clipped to the arc, and are refused unless {@code arcEpoch} is exactly its epoch.
+     *
+     * @param arcEpoch {@link Arc#getEpoch} of the descriptor that the sender routed by
+     */
+    record Read(long arcId, long arcEpoch, @Nullable Position root, List<Scan> scans) implements Request {}
+
+    /**
+     * An atomic write inside the subtree of {@code root}; the leader answers with a {@link Response.WriteResult}.
+     *
+     * <p>If one arc encloses all mutations, it goes there. Otherwise it has {@code isCrossArc} and goes to the arc that
+     * contains {@code root}. But after a single-arc attempt without an answer, the write keeps going, as a single-arc
+     * write, to the arc that contains its first mutation, until that arc answers SPANS_ARCS: this proves that no
+     * single-arc attempt has been or will be applied.
+     *
+     * @param floorIndex a log index of the arc that the sender saw before the first unanswered attempt, or 0. Whenever
+     *     an attempt goes to a different arc than the one before, the sender lowers it to that arc's
+     *     {@link Arc#firstIndex} at most. On STALE_FLOOR the sender takes the index of the refusal and retries, unless
+     *     {@code isRetry}, in which case the outcome is unknown.
+     * @param isRetry whether an earlier attempt may have been applied: it had no answer, or OUTCOME_UNKNOWN. From then
+     *     on the sender reports only a result, a final refusal or OUTCOME_UNKNOWN.
+     */
+    record Write(
+            long arcId,
+            long arcEpoch,
+            RequestId id,
+            long floorIndex,
+            boolean isRetry,
+            boolean isCrossArc,
+            Position root,
+            List<Mutation> mutations)
+            implements Request {}
+
+    /** Asks any node for a {@link Response.TopologyResult} since {@code baseEpoch}. Its epoch may be older than that. */
+    record GetTopology(long baseEpoch) implements Request {}
+
+    /** Asks a node for its own {@link Response.NodeStatus}. */
+    record GetNodeStatus() implements Request {}
+
+    /** Creates the cluster on a node that belongs to none. Repeating it with the same cluster id has no effect. */
+    record Initialize(TopologyDelta topology) implements Request {}
+
+    /** For one minute, lets the arcs of the node recover without {@code nodeIds} and without the controller. */
+    record DeclareNodesLost(List<String> nodeIds) implements Request {}
+}

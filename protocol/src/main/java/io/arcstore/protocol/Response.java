@@ -1,0 +1,67 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.TopologyDelta;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link Request}. A {@code topologyEpoch} above the caller's own means that it should fetch a delta. */
+public sealed interface Response
+        permits Response.ReadResult,
+                Response.WriteResult,
+                Response.Refusal,
+                Response.TopologyResult,
+                Response.NodeStatus,
+                Response.Done {
+    /**
+     * One result per scan.
+     *
+     * @param appliedIndex a log index of the addressed arc, for the floor index of later writes
+     * @param nodes every node that took part
+     */
+    record ReadResult(long topologyEpoch, long appliedIndex, List<String> nodes, List<ScanResult> results)
+            implements Response {}
+
+    /** The write is durable. Every document that it stored has {@code version}. */
+    record WriteResult(long topologyEpoch, long appliedIndex, long version) implements Response {}
+
+    /**
+     * This attempt had no effect, unless {@code code} is OUTCOME_UNKNOWN.
+     *
+     * @param isFinal whether no attempt of the request has had, or ever will have, an effect
+     * @param appliedIndex a log index of the addressed arc, or 0
+     * @param leaderHint the node believed to lead the addressed arc
+     * @param routes descriptors that may be newer than those of the caller, and than any topology
+     */
+    record Refusal(
+            ErrorCode code,
+            String message,
+            boolean isFinal,
+            long topologyEpoch,
+            long appliedIndex,
+            @Nullable String leaderHint,
+            List<Arc> routes)
+            implements Response {
+        /** Creates a refusal of this attempt only, without routing information. */
+        public static Refusal of(ErrorCode code, String message) {
+            return new Refusal(code, message, false, 0, 0, null, List.of());
+        }
+    }
+
+    /** A topology, or a part of one. */
+    record TopologyResult(TopologyDelta delta) implements Response {}
+
+    /** The current state of one node. {@code clusterId} is null, and {@code epoch} 0, before it belongs to a cluster. */
+    record NodeStatus(
+            String nodeId,
+            @Nullable String clusterId,
+            long epoch,
+            long backlogRecords,
+            List<CounterValue> counters,
+            List<ReplicaStatus> replicas)
+            implements Response {}
+
+    /** Success without a result. */
+    record Done() implements Response {}
+}

@@ -1,0 +1,28 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Limits;
+import io.arcstore.model.Position;
+
+/**
+ * Up to {@code limit} documents of an interval, in position order or its reverse.
+ *
+ * @param maxSegmentCount documents whose coordinate has more segments are skipped
+ */
+public record Scan(Interval interval, boolean isDescending, int limit, int maxSegmentCount) {
+    public static Scan ofDocument(Position position) {
+        return new Scan(Interval.ofDocument(position), false, 1, Limits.MAX_COORDINATE_SEGMENTS);
+    }
+
+    public Scan withInterval(Interval newInterval) {
+        return new Scan(newInterval, isDescending, limit, maxSegmentCount);
+    }
+
+    /** Returns the part of this scan that comes after {@code position} in scan order. */
+    public Scan continueAfter(Position position) {
+        return withInterval(
+                isDescending
+                        ? new Interval(interval.start(), position)
+                        : new Interval(position.getSuccessor(), interval.end()));
+    }
+}

@@ -1,0 +1,40 @@
+package io.arcstore.raft;
+
+import java.util.List;
+
+/** A message between two replicas of one group. It may be lost, delayed, duplicated or reordered. */
+public sealed interface RaftMessage {
+    long term();
+
+    /**
+     * Entries from the leader; none when it probes or only announces {@code commitIndex}.
+     *
+     * @param retainIndex the index up to which no replica needs entries any more
+     * @param isLogStart whether the leader holds no entry before these, so that a mismatch needs a snapshot
+     */
+    record Append(
+            long term,
+            long previousIndex,
+            long previousTerm,
+            List<Entry> entries,
+            long commitIndex,
+            long retainIndex,
+            boolean isLogStart)
+            implements RaftMessage {}
+
+    /** The log of the instance {@code token} is durable and equal to the leader's up to {@code matchIndex}. */
+    record AppendAccepted(long term, long token, long matchIndex, long commitIndex) implements RaftMessage {}
+
+    /** The log did not match at {@code previousIndex}. The leader should continue after {@code hintIndex}. */
+    record AppendRejected(long term, long token, long previousIndex, long hintIndex) implements RaftMessage {}
+
+    /** A request for a vote in {@code term}. {@code round} is random, and ties replies to one attempt of one instance. */
+    record VoteRequest(long term, long round, boolean isPreVote, long lastIndex, long lastTerm)
+            implements RaftMessage {}
+
+    /** The answer of the instance {@code token}, whose own term is {@code term}. */
+    record VoteReply(long term, long round, long token, boolean isGranted) implements RaftMessage {}
+
+    /** Asks an up-to-date follower to start an election at once, to transfer the leadership. */
+    record TimeoutNow(long term) implements RaftMessage {}
+}
