@@ -17,6 +17,8 @@ final class HistoryGenerator {
 
     private record Event(long time, long sequenceNumber, Runnable action) {}
 
+    private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+
     private final SplittableRandom random;
     private final Workload workload;
     private final String root;
@@ -62,7 +64,7 @@ final class HistoryGenerator {
                                 write.invokedAt(),
                                 write.completedAt(),
                                 write.mutations(),
-                                Outcome.values()[random.nextInt(Outcome.values().length)],
+                                OUTCOMES.get(random.nextInt(OUTCOMES.size())),
                                 Math.max(1, write.version() + random.nextInt(-1, 2)));
                     case Operation.Read read -> {
                         // The same result at another time: too old or too new.
