@@ -1,0 +1,69 @@
+package io.arcstore.raft;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The votes of one election round, and what they entitle the candidate to.
+ *
+ * <p>Every vote says that the log of the candidate is at least as up to date as that of the voter. A vote whose token
+ * is in the membership comes from an instance that remembers all it has acknowledged. Any other vote comes from a
+ * restarted node, whose disk may be an old copy.
+ */
+final class Ballot {
+    enum Outcome {
+        INSUFFICIENT,
+        /** An ordinary Raft election. */
+        QUORUM,
+        /** A majority of the nodes voted, and every commit included one of the instances among them that remember. */
+        SURVIVORS,
+        /**
+         * Every node that can hold a replica voted, so the candidate is as up to date as any surviving current copy.
+         * That list of nodes must be confirmed after the votes, because an emptied former owner also votes.
+         */
+        ALL_NODES
+    }
+
+    private final Map<String, Long> tokens = new LinkedHashMap<>();
+
+    void addVote(String nodeId, long token) {
+        tokens.put(nodeId, token);
+    }
+
+    int getVoteCount() {
+        return tokens.size();
+    }
+
+    Outcome getOutcome(Membership membership, List<String> requiredNodes, List<String> lostNodes) {
+        if (membership.hasQuorum(this::hasInstanceVoted)) {
+            return Outcome.QUORUM;
+        }
+        if (membership.hasQuorum(this::hasNodeVoted) && membership.intersectsEveryQuorum(this::hasInstanceVoted)) {
+            return Outcome.SURVIVORS;
+        }
+        boolean isComplete =
+                requiredNodes.stream().allMatch(nodeId -> tokens.containsKey(nodeId) || lostNodes.contains(nodeId));
+        return isComplete && replaceTokens(membership, !lostNodes.isEmpty()).hasQuorum(this::hasInstanceVoted)
+                ? Outcome.ALL_NODES
+                : Outcome.INSUFFICIENT;
+    }
+
+    /**
+     * Gives the seats of the nodes that voted to their current instances. Vacant seats normally stay vacant: filling one
+     * would allow commits without the survivors on which a later {@link Outcome#SURVIVORS} election relies.
+     */
+    Membership replaceTokens(Membership membership, boolean fillsVacantSeats) {
+        return membership.mapVoters(seat -> seat.isVacant() && !fillsVacantSeats
+                ? seat
+                : new Voter(seat.nodeId(), tokens.getOrDefault(seat.nodeId(), seat.token())));
+    }
+
+    private boolean hasNodeVoted(Voter seat) {
+        return tokens.containsKey(seat.nodeId());
+    }
+
+    private boolean hasInstanceVoted(Voter seat) {
+        return tokens.getOrDefault(seat.nodeId(), Voter.VACANT) == seat.token();
+    }
+}

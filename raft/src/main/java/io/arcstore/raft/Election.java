@@ -1,0 +1,234 @@
+package io.arcstore.raft;
+
+import io.arcstore.raft.Ballot.Outcome;
+import io.arcstore.raft.RaftMessage.VoteReply;
+import io.arcstore.raft.RaftMessage.VoteRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Pre-votes and votes, as candidate and as voter. {@link Ballot} says which votes suffice. */
+final class Election {
+    private static final long RANK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final int MAX_BACKOFF_DOUBLINGS = 5;
+    /** How long a candidate has for the rest of its election before it, or a node that voted for it, starts another. */
+    private static final long COMPLETION_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** How many rounds a replica without a seat leaves to the voters when these can elect a leader by themselves. */
+    private static final int NON_VOTER_DEFERRED_ROUNDS = 3;
+    /** The least increase of the term when all voters have restarted, so that no forgotten term is used twice. */
+    private static final long RECOVERY_TERM_GAP = 1L << 24;
+
+    private static final long NO_ROUND = 0;
+    private static final long NO_CANDIDATE = -1;
+
+    private final Replica replica;
+    private final RaftHost host;
+    /** The round that got the vote of this instance in the current term. */
+    private long votedRound = NO_ROUND;
+
+    private @Nullable Round round;
+    private boolean isScheduled;
+    private long deadlineNanos;
+    private int failedRoundCount;
+
+    private static final class Round {
+        final VoteRequest request;
+        final boolean hasTermGap;
+        final Ballot ballot = new Ballot();
+        boolean isConfirming;
+
+        Round(VoteRequest request, boolean hasTermGap) {
+            this.request = request;
+            this.hasTermGap = hasTermGap;
+        }
+    }
+
+    Election(Replica replica) {
+        this.replica = replica;
+        this.host = replica.host;
+    }
+
+    boolean tick() {
+        if (round == null && (replica.hasLiveLeader() || !canCampaign())) {
+            isScheduled = false;
+            return false;
+        }
+        if (!isScheduled) {
+            scheduleAfter(getRank() * RANK_DELAY_NANOS);
+        }
+        if (host.getNanos() - deadlineNanos >= 0) {
+            round = null;
+            scheduleAfter(getRetryNanos());
+            failedRoundCount++;
+            if (!replica.hasLiveLeader() && canCampaign()) {
+                startRound(replica.getTerm() + 1, true, false);
+            }
+        }
+        return true;
+    }
+
+    void onNewTerm() {
+        votedRound = NO_ROUND;
+        round = null;
+    }
+
+    void forbidVoteInTerm() {
+        votedRound = NO_CANDIDATE;
+    }
+
+    void cancelRound() {
+        round = null;
+    }
+
+    void onLeaderFound() {
+        round = null;
+        isScheduled = false;
+        failedRoundCount = 0;
+    }
+
+    /** Makes the next round start soon, because the set of reachable nodes has changed. */
+    void resetBackoff() {
+        failedRoundCount = 0;
+        if (round == null || round.request.isPreVote()) {
+            isScheduled = false;
+        }
+    }
+
+    List<String> getAwaitedNodes() {
+        return getRequiredNodes().stream()
+                .filter(nodeId -> !replica.isReachable(nodeId))
+                .toList();
+    }
+
+    void startTransferElection() {
+        if (!replica.isLeader() && canCampaign()) {
+            startRound(replica.getTerm() + 1, false, false);
+        }
+    }
+
+    void onVoteRequest(String candidateId, VoteRequest request) {
+        RaftLog log = replica.log;
+        boolean isGranted = request.lastTerm() > log.getLastTerm()
+                || (request.lastTerm() == log.getLastTerm() && request.lastIndex() >= log.getLastIndex());
+        if (request.isPreVote()) {
+            replica.forgetLeader(candidateId);
+            replica.contactFollower(candidateId);
+            isGranted &= request.term() > replica.getTerm() && !replica.hasLiveLeader();
+        } else {
+            isGranted &=
+                    request.term() == replica.getTerm() && (votedRound == NO_ROUND || votedRound == request.round());
+            if (isGranted) {
+                votedRound = request.round();
+                round = null;
+                scheduleAfter(COMPLETION_NANOS + getRetryNanos());
+            }
+        }
+        host.send(candidateId, new VoteReply(replica.getTerm(), request.round(), replica.self.token(), isGranted));
+    }
+
+    void onVoteReply(String voterId, VoteReply reply) {
+        if (round != null && round.request.round() == reply.round() && reply.isGranted()) {
+            round.ballot.addVote(voterId, reply.token());
+            countVotes(round, false);
+        }
+    }
+
+    private void startRound(long term, boolean isPreVote, boolean hasTermGap) {
+        long roundId = host.getRandom().nextLong(1, Long.MAX_VALUE);
+        if (!isPreVote) {
+            replica.observeTerm(term);
+            votedRound = roundId;
+            scheduleAfter(getRetryNanos() + (hasTermGap ? COMPLETION_NANOS : 0));
+        }
+        Round started = new Round(
+                new VoteRequest(term, roundId, isPreVote, replica.log.getLastIndex(), replica.log.getLastTerm()),
+                hasTermGap);
+        round = started;
+        for (String nodeId : getRequiredNodes()) {
+            if (!nodeId.equals(replica.self.nodeId()) && replica.isReachable(nodeId)) {
+                host.send(nodeId, started.request);
+            }
+        }
+        started.ballot.addVote(replica.self.nodeId(), replica.self.token());
+        countVotes(started, false);
+    }
+
+    private void countVotes(Round counted, boolean areNodesConfirmed) {
+        Membership membership = replica.getMembership();
+        boolean hasLostNodes = !host.getLostNodes().isEmpty();
+        Outcome outcome = counted.ballot.getOutcome(membership, getRequiredNodes(), host.getLostNodes());
+        if (outcome == Outcome.INSUFFICIENT) {
+            return;
+        }
+        if (counted.request.isPreVote()) {
+            if (outcome == Outcome.ALL_NODES) {
+                startRound(
+                        replica.getTerm() + host.getRandom().nextLong(RECOVERY_TERM_GAP, 2 * RECOVERY_TERM_GAP),
+                        false,
+                        true);
+            } else if (outcome == Outcome.SURVIVORS
+                    || replica.isVoter()
+                    || failedRoundCount > NON_VOTER_DEFERRED_ROUNDS) {
+                startRound(replica.getTerm() + 1, false, false);
+            }
+        } else if (outcome == Outcome.QUORUM) {
+            replica.becomeLeader(null);
+        } else if (outcome == Outcome.SURVIVORS) {
+            replica.becomeLeader(counted.ballot.replaceTokens(membership, false));
+        } else if (counted.hasTermGap && (areNodesConfirmed || hasLostNodes)) {
+            replica.becomeLeader(counted.ballot.replaceTokens(membership, hasLostNodes));
+        } else if (counted.hasTermGap && !counted.isConfirming) {
+            counted.isConfirming = true;
+            long confirmedRoundId = counted.request.round();
+            int voteCount = counted.ballot.getVoteCount();
+            host.confirmInvolvedNodes(() -> {
+                // A vote that arrived after the confirmation began is not covered by it.
+                if (round != null
+                        && round.request.round() == confirmedRoundId
+                        && round.ballot.getVoteCount() == voteCount) {
+                    countVotes(round, true);
+                }
+            });
+        }
+    }
+
+    private List<String> getRequiredNodes() {
+        Membership membership = replica.log.getMembership();
+        List<String> memberIds = membership == null ? List.of() : membership.getNodeIds();
+        return Stream.concat(memberIds.stream(), host.getInvolvedNodes().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** A node outside the membership stands only while its removal is uncommitted, when it may hold the best log. */
+    private boolean canCampaign() {
+        return replica.hasState()
+                && host.canLead()
+                && (replica.getMembership().getNodeIds().contains(replica.self.nodeId())
+                        || replica.log.getMembershipIndex() > replica.log.getCommitIndex());
+    }
+
+    /** Returns how many reachable nodes start an election before this one: the preferred leader, then by seat order. */
+    private int getRank() {
+        List<String> nodeIds = new ArrayList<>(replica.getMembership().getNodeIds());
+        nodeIds.removeIf(nodeId -> !replica.isReachable(nodeId));
+        nodeIds.sort(
+                Comparator.comparing(nodeId -> !nodeId.equals(replica.getGoal().preferredLeader())));
+        int rank = nodeIds.indexOf(replica.self.nodeId());
+        return rank < 0 ? nodeIds.size() : rank;
+    }
+
+    private long getRetryNanos() {
+        long minNanos = MIN_RETRY_NANOS << Math.min(failedRoundCount, MAX_BACKOFF_DOUBLINGS);
+        return host.getRandom().nextLong(minNanos, 2 * minNanos);
+    }
+
+    private void scheduleAfter(long delayNanos) {
+        isScheduled = true;
+        deadlineNanos = host.getNanos() + delayNanos;
+    }
+}

@@ -1,0 +1,177 @@
+package io.arcstore.raft;
+
+import io.arcstore.raft.RaftMessage.AppendAccepted;
+import io.arcstore.raft.RaftMessage.AppendRejected;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One term of leadership: replication and the commit index. It exists only while the replica leads. */
+final class Leader {
+    private final Replica replica;
+    private final RaftLog log;
+    private final long firstIndexOfTerm;
+    private final Map<String, Progress> followers = new LinkedHashMap<>();
+    private final Reconfiguration reconfiguration;
+    private final LeadershipTransfer transfer;
+    private boolean isCommitHeld;
+
+    /** The last entry of the log is the first of this term. */
+    Leader(Replica replica) {
+        this.replica = replica;
+        this.log = replica.log;
+        this.firstIndexOfTerm = log.getLastIndex();
+        this.reconfiguration = new Reconfiguration(replica, this);
+        this.transfer = new LeadershipTransfer(replica, this);
+        updateFollowers();
+    }
+
+    boolean hasCommittedInTerm() {
+        return log.getCommitIndex() >= firstIndexOfTerm;
+    }
+
+    /** Returns whether the latest membership is committed, by this leader, so that another change may start. */
+    boolean isMembershipCommitted() {
+        return hasCommittedInTerm() && log.getMembershipIndex() <= log.getCommitIndex();
+    }
+
+    boolean isTransferring() {
+        return transfer.isInProgress();
+    }
+
+    boolean hasLiveQuorum() {
+        return replica.getMembership().hasQuorum(this::canVote);
+    }
+
+    boolean canVote(Voter seat) {
+        Progress progress = followers.get(seat.nodeId());
+        return progress == null ? seat.equals(replica.self) : progress.canVote(seat);
+    }
+
+    /** Returns the instance on {@code nodeId} if it is reachable and holds the log up to {@code index}. */
+    @Nullable
+    Voter findInstanceAt(String nodeId, long index) {
+        if (nodeId.equals(replica.self.nodeId())) {
+            return replica.self;
+        }
+        Progress progress = followers.get(nodeId);
+        return progress != null && progress.hasReached(index) ? new Voter(nodeId, progress.getToken()) : null;
+    }
+
+    List<String> getLiveVoters() {
+        Membership membership = replica.getMembership();
+        boolean isSettled = hasCommittedInTerm() && !membership.isJoint();
+        return membership.voters().stream()
+                .filter(seat -> isSettled && seat.equals(findInstanceAt(seat.nodeId(), log.getMembershipIndex())))
+                .map(Voter::nodeId)
+                .toList();
+    }
+
+    Collection<String> getFollowerIds() {
+        return followers.keySet();
+    }
+
+    long getRetainIndex() {
+        long index = log.getCommitIndex();
+        for (Progress progress : followers.values()) {
+            index = Math.min(index, progress.getMatchIndex());
+        }
+        return index;
+    }
+
+    void onAccepted(String nodeId, AppendAccepted accepted) {
+        Progress progress = followers.get(nodeId);
+        if (progress != null) {
+            progress.onAccepted(accepted);
+            advanceCommit();
+        }
+    }
+
+    void onRejected(String nodeId, AppendRejected rejected) {
+        Progress progress = followers.get(nodeId);
+        if (progress != null) {
+            progress.onRejected(rejected, getRetainIndex());
+        }
+    }
+
+    void onPeerChanged(String nodeId, boolean hasRestarted) {
+        Progress progress = followers.get(nodeId);
+        if (progress != null && hasRestarted) {
+            progress.onRestart();
+        }
+        contactFollower(nodeId);
+    }
+
+    void contactFollower(String nodeId) {
+        Progress progress = followers.get(nodeId);
+        if (progress != null) {
+            progress.sendEmptyAppend(getRetainIndex());
+        }
+    }
+
+    void setCommitHeld(boolean isHeld) {
+        isCommitHeld = isHeld;
+        advanceCommit();
+    }
+
+    void advanceCommit() {
+        long index = replica.getMembership().getQuorumIndex(this::getMatchIndex);
+        // An entry of an earlier term can be overwritten even if a majority holds it, so it commits only indirectly.
+        if (index >= firstIndexOfTerm && !isCommitHeld) {
+            log.commitTo(index);
+        }
+    }
+
+    void sendNewEntries() {
+        long retainIndex = getRetainIndex();
+        for (Progress progress : followers.values()) {
+            progress.sendNewEntries(retainIndex);
+        }
+        transfer.sendTimeoutIfReady();
+    }
+
+    boolean tick() {
+        boolean isActive = reconfiguration.tick();
+        updateFollowers();
+        long retainIndex = getRetainIndex();
+        for (Progress progress : followers.values()) {
+            isActive |= progress.tick(retainIndex);
+        }
+        isActive |= transfer.tick();
+        return isActive || log.getCommitIndex() < log.getLastIndex();
+    }
+
+    private long getMatchIndex(Voter seat) {
+        Progress progress = followers.get(seat.nodeId());
+        if (progress != null) {
+            return progress.getMatchIndex(seat);
+        }
+        return seat.equals(replica.self) ? replica.persistence.getDurableIndex() : 0;
+    }
+
+    /** Replicates to the members and, as learners, to the future owners. Former members stay until their removal commits. */
+    private void updateFollowers() {
+        Membership membership = replica.getMembership();
+        List<String> nodeIds = new ArrayList<>(membership.getNodeIds());
+        if (replica.getGoal().epoch() > membership.epoch()) {
+            nodeIds.addAll(replica.getGoal().owners());
+        }
+        for (String nodeId : nodeIds) {
+            if (!nodeId.equals(replica.self.nodeId()) && !followers.containsKey(nodeId)) {
+                followers.put(nodeId, new Progress(nodeId, replica));
+                contactFollower(nodeId);
+            }
+        }
+        if (isMembershipCommitted()) {
+            for (String nodeId : List.copyOf(followers.keySet())) {
+                if (!nodeIds.contains(nodeId)) {
+                    contactFollower(nodeId);
+                    followers.remove(nodeId);
+                }
+            }
+        }
+    }
+}

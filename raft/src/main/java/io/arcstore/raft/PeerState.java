@@ -1,0 +1,15 @@
+package io.arcstore.raft;
+
+/** What a node currently believes about another. A wrong belief costs time, never safety. */
+public enum PeerState {
+    /** Reachable for long enough to be given leaderships. */
+    STABLE,
+    REACHABLE,
+    UNREACHABLE,
+    /** Unreachable for long enough to lose its seats. */
+    DEMOTABLE;
+
+    public boolean isReachable() {
+        return this == STABLE || this == REACHABLE;
+    }
+}

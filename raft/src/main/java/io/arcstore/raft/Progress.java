@@ -1,0 +1,165 @@
+package io.arcstore.raft;
+
+import io.arcstore.raft.RaftMessage.Append;
+import io.arcstore.raft.RaftMessage.AppendAccepted;
+import io.arcstore.raft.RaftMessage.AppendRejected;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Replication from a leader to one node. It probes with empty appends until the logs match, then pipelines entries.
+ * A reply with a new token comes from a new instance, whose log is unknown, so everything starts over.
+ */
+final class Progress {
+    private static final long UNKNOWN_TOKEN = Voter.VACANT;
+    private static final int MAX_APPEND_BYTES = 1 << 20;
+    private static final int MAX_UNACKNOWLEDGED_BYTES = 8 << 20;
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long COMMIT_ANNOUNCEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final String nodeId;
+    private final Replica replica;
+    private final RaftLog log;
+    private long token = UNKNOWN_TOKEN;
+    private boolean isProbing = true;
+    private long matchIndex;
+    /** The last index sent, or while probing the index that is probed. */
+    private long sentIndex;
+
+    private long sentCommitIndex;
+    private long acknowledgedCommitIndex;
+    private long lastSendNanos;
+    private long retryDeadlineNanos;
+
+    Progress(String nodeId, Replica replica) {
+        this.nodeId = nodeId;
+        this.replica = replica;
+        this.log = replica.log;
+        // The last entry is usually the first of this term, which the node cannot have yet.
+        this.sentIndex = Math.max(log.getBaseIndex(), log.getLastIndex() - 1);
+    }
+
+    long getToken() {
+        return token;
+    }
+
+    long getMatchIndex() {
+        return matchIndex;
+    }
+
+    /** Returns the index that counts for {@code seat}: 0 unless this is the instance that holds it. */
+    long getMatchIndex(Voter seat) {
+        return seat.token() == token ? matchIndex : 0;
+    }
+
+    /** Returns false if the node is unreachable, or is known to run another instance than that of {@code seat}. */
+    boolean canVote(Voter seat) {
+        return (token == UNKNOWN_TOKEN || token == seat.token()) && replica.isReachable(nodeId);
+    }
+
+    boolean hasReached(long index) {
+        return !isProbing && matchIndex >= index && replica.isReachable(nodeId);
+    }
+
+    void onRestart() {
+        changeInstance(UNKNOWN_TOKEN);
+    }
+
+    void onAccepted(AppendAccepted accepted) {
+        changeInstanceIfNew(accepted.token());
+        acknowledgedCommitIndex = Math.max(acknowledgedCommitIndex, accepted.commitIndex());
+        if (isProbing || accepted.matchIndex() > matchIndex) {
+            matchIndex = Math.max(matchIndex, accepted.matchIndex());
+            sentIndex = isProbing ? Math.max(matchIndex, log.getBaseIndex()) : Math.max(matchIndex, sentIndex);
+            isProbing = false;
+            retryDeadlineNanos = replica.host.getNanos() + RETRY_NANOS;
+        }
+    }
+
+    void onRejected(AppendRejected rejected, long retainIndex) {
+        changeInstanceIfNew(rejected.token());
+        boolean isStale = isProbing ? rejected.previousIndex() != sentIndex : rejected.previousIndex() < matchIndex;
+        if (!isStale) {
+            isProbing = true;
+            sentIndex = Math.min(Math.max(rejected.hintIndex(), log.getBaseIndex()), log.getLastIndex());
+            // If the same index would be probed again, the node needs a snapshot, and only the retry timer probes it.
+            if (sentIndex != rejected.previousIndex()) {
+                sendEmptyAppend(retainIndex);
+            }
+        }
+    }
+
+    void sendNewEntries(long retainIndex) {
+        while (!isProbing && sentIndex < log.getLastIndex() && replica.isReachable(nodeId)) {
+            if (sentIndex < log.getBaseIndex()) {
+                sendEmptyAppend(retainIndex);
+            } else if (log.getByteCount(matchIndex, sentIndex) < MAX_UNACKNOWLEDGED_BYTES) {
+                if (matchIndex == sentIndex) {
+                    retryDeadlineNanos = replica.host.getNanos() + RETRY_NANOS;
+                }
+                LogSlice slice = log.getSlice(sentIndex, MAX_APPEND_BYTES);
+                sentIndex += slice.entries().size();
+                send(slice.previousIndex(), slice.entries(), retainIndex);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /** Sends an append without entries. The reply shows whether everything sent so far has arrived. */
+    void sendEmptyAppend(long retainIndex) {
+        if (sentIndex < log.getBaseIndex()) {
+            isProbing = true;
+            sentIndex = log.getBaseIndex();
+        }
+        retryDeadlineNanos = replica.host.getNanos() + RETRY_NANOS;
+        if (replica.isReachable(nodeId)) {
+            send(sentIndex, List.of(), retainIndex);
+        }
+    }
+
+    /** Repeats what was lost and announces the commit index. Returns whether the node still owes a reply. */
+    boolean tick(long retainIndex) {
+        boolean isCurrent =
+                !isProbing && matchIndex == log.getLastIndex() && acknowledgedCommitIndex >= log.getCommitIndex();
+        if (isCurrent || !replica.isReachable(nodeId)) {
+            return false;
+        }
+        long nowNanos = replica.host.getNanos();
+        boolean isAnnouncementDue = !isProbing
+                && sentCommitIndex < log.getCommitIndex()
+                && nowNanos - lastSendNanos >= COMMIT_ANNOUNCEMENT_DELAY_NANOS;
+        if (isAnnouncementDue || nowNanos - retryDeadlineNanos >= 0) {
+            sendEmptyAppend(retainIndex);
+        }
+        return true;
+    }
+
+    private void send(long previousIndex, List<Entry> entries, long retainIndex) {
+        sentCommitIndex = log.getCommitIndex();
+        lastSendNanos = replica.host.getNanos();
+        replica.host.send(
+                nodeId,
+                new Append(
+                        replica.getTerm(),
+                        previousIndex,
+                        log.getTerm(previousIndex),
+                        entries,
+                        sentCommitIndex,
+                        retainIndex,
+                        previousIndex == log.getBaseIndex()));
+    }
+
+    private void changeInstanceIfNew(long replyToken) {
+        if (replyToken != token) {
+            changeInstance(replyToken);
+        }
+    }
+
+    private void changeInstance(long newToken) {
+        token = newToken;
+        isProbing = true;
+        matchIndex = 0;
+        acknowledgedCommitIndex = 0;
+    }
+}

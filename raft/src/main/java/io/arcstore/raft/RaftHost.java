@@ -1,0 +1,33 @@
+package io.arcstore.raft;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The environment of a {@link Replica}. No method calls back into the replica before it returns. */
+public interface RaftHost {
+    long getNanos();
+
+    RandomGenerator getRandom();
+
+    PeerState getPeerState(String nodeId);
+
+    void send(String nodeId, RaftMessage message);
+
+    /** Stores a part of the log after those stored before, and calls {@code onDurable} once all of them are durable. */
+    void persist(LogSlice slice, Runnable onDurable);
+
+    /** Asks for the state machine to be replaced by a snapshot from {@code leaderId}. It is repeated until that happens. */
+    void requestSnapshot(String leaderId);
+
+    /** Returns false while this node should not lead, because it is stopping or its disk is unhealthy. */
+    boolean canLead();
+
+    /** Returns the nodes that may hold a voting replica, by the topology known here. */
+    List<String> getInvolvedNodes();
+
+    /** Calls {@code onCurrent} once {@link #getInvolvedNodes} reflects every epoch committed before this call, or never. */
+    void confirmInvolvedNodes(Runnable onCurrent);
+
+    /** Returns the nodes that an operator has declared lost. */
+    List<String> getLostNodes();
+}

@@ -1,0 +1,216 @@
+package io.arcstore.raft;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of one replica after a base index, all in memory. Entries up to the base are committed and applied.
+ * Disk is read only at startup, when {@link #replay} rebuilds the log.
+ */
+public final class RaftLog {
+    /** The term reported for an index that the log does not hold. */
+    public static final long UNKNOWN_TERM = -1;
+
+    private static final int INITIAL_CAPACITY = 16;
+
+    /** A ring buffer: entry {@code i} is in slot {@code i % length}. */
+    private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
+    /** For each slot, the total bytes of all entries up to and including it. */
+    private long[] byteOffsets = new long[INITIAL_CAPACITY];
+
+    private final Deque<Long> membershipIndexes = new ArrayDeque<>();
+    private @Nullable Membership baseMembership;
+    private long baseByteOffset;
+    private long baseIndex;
+    private long baseTerm;
+    private long lastIndex;
+    private long commitIndex;
+
+    public long getBaseIndex() {
+        return baseIndex;
+    }
+
+    public long getLastIndex() {
+        return lastIndex;
+    }
+
+    public long getLastTerm() {
+        return getTerm(lastIndex);
+    }
+
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
+    public long getTerm(long index) {
+        if (index < baseIndex || index > lastIndex) {
+            return UNKNOWN_TERM;
+        }
+        return index == baseIndex ? baseTerm : getEntry(index).term();
+    }
+
+    public Entry getEntry(long index) {
+        if (index <= baseIndex || index > lastIndex) {
+            throw new IllegalStateException(
+                    "index " + index + " is outside the log (" + baseIndex + ", " + lastIndex + "]");
+        }
+        return Objects.requireNonNull(entries[getSlot(index)]);
+    }
+
+    /** Returns the entries after {@code previousIndex}: at least one if there is any, and no more once they reach {@code maxBytes}. */
+    public LogSlice getSlice(long previousIndex, long maxBytes) {
+        List<Entry> slice = new ArrayList<>();
+        for (long index = previousIndex + 1;
+                index <= lastIndex && getByteCount(previousIndex, index - 1) < maxBytes;
+                index++) {
+            slice.add(getEntry(index));
+        }
+        return new LogSlice(
+                previousIndex, getTerm(previousIndex), slice, Math.min(commitIndex, previousIndex + slice.size()));
+    }
+
+    /** Returns the bytes of the entries held that are after {@code afterIndex}, up to {@code toIndex}. */
+    public long getByteCount(long afterIndex, long toIndex) {
+        return getByteOffset(toIndex) - getByteOffset(afterIndex);
+    }
+
+    /** Returns the latest membership, committed or not, or null if the replica has never had a state. */
+    public @Nullable Membership getMembership() {
+        return membershipIndexes.isEmpty()
+                ? baseMembership
+                : getEntry(membershipIndexes.getLast()).membership();
+    }
+
+    /** Returns the index of the latest membership, or an index of the committed prefix if that is compacted. */
+    long getMembershipIndex() {
+        return membershipIndexes.isEmpty() ? baseIndex : membershipIndexes.getLast();
+    }
+
+    /**
+     * Returns the highest index above {@code afterIndex} whose entry affects a read of {@code key}, or 0. Where entries
+     * are compacted, or more than {@code maxScannedEntries} deep, it assumes that they do.
+     */
+    public long findLastAffecting(long key, long afterIndex, int maxScannedEntries) {
+        long oldestUnscannedIndex = Math.max(baseIndex, lastIndex - maxScannedEntries);
+        for (long index = lastIndex; index > afterIndex; index--) {
+            if (index <= oldestUnscannedIndex || getEntry(index).affects(key)) {
+                return index;
+            }
+        }
+        return 0;
+    }
+
+    /** Adds a stored slice during startup. One that does not connect to the log starts it afresh. */
+    public void replay(LogSlice slice) {
+        if (getTerm(slice.previousIndex()) != slice.previousTerm()) {
+            reset(slice.previousIndex(), slice.previousTerm());
+        }
+        merge(slice.previousIndex(), slice.entries());
+        commitIndex = Math.max(Math.min(commitIndex, lastIndex), slice.commitIndex());
+    }
+
+    /** Aligns the log with a state machine that has applied {@code index}. A log that lacks this entry is discarded. */
+    public void attachToState(long index, long term, Membership membership) {
+        if (getTerm(index) != term) {
+            reset(index, term);
+        }
+        baseMembership = membership;
+        commitTo(index);
+    }
+
+    void append(Entry entry) {
+        if (lastIndex - baseIndex == entries.length) {
+            resize(entries.length * 2);
+        }
+        long byteOffset = getByteOffset(lastIndex) + entry.getByteCount();
+        lastIndex++;
+        entries[getSlot(lastIndex)] = entry;
+        byteOffsets[getSlot(lastIndex)] = byteOffset;
+        if (entry.membership() != null) {
+            membershipIndexes.addLast(lastIndex);
+        }
+    }
+
+    /** Returns the first index at which {@code newEntries}, which follow {@code previousIndex}, contradict the log, or 0. */
+    long findConflict(long previousIndex, List<Entry> newEntries) {
+        for (int offset = 0; offset < newEntries.size() && previousIndex + offset < lastIndex; offset++) {
+            if (getTerm(previousIndex + offset + 1) != newEntries.get(offset).term()) {
+                return previousIndex + offset + 1;
+            }
+        }
+        return 0;
+    }
+
+    /** Adds entries that follow the held entry {@code previousIndex}. Existing entries are dropped only from a conflict on. */
+    void merge(long previousIndex, List<Entry> newEntries) {
+        long conflictIndex = findConflict(previousIndex, newEntries);
+        while (conflictIndex != 0 && lastIndex >= conflictIndex) {
+            if (getEntry(lastIndex).membership() != null) {
+                membershipIndexes.removeLast();
+            }
+            entries[getSlot(lastIndex--)] = null;
+        }
+        for (long offset = lastIndex - previousIndex; offset < newEntries.size(); offset++) {
+            append(newEntries.get((int) offset));
+        }
+    }
+
+    void commitTo(long index) {
+        if (index > lastIndex) {
+            throw new IllegalStateException("commit index " + index + " is above the last index " + lastIndex);
+        }
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    /** Drops the entries up to {@code index}, which must be applied. */
+    void compactTo(long index) {
+        while (baseIndex < index) {
+            Entry entry = getEntry(baseIndex + 1);
+            if (entry.membership() != null) {
+                baseMembership = entry.membership();
+                membershipIndexes.removeFirst();
+            }
+            baseIndex++;
+            baseTerm = entry.term();
+            baseByteOffset = byteOffsets[getSlot(baseIndex)];
+            entries[getSlot(baseIndex)] = null;
+        }
+        if (entries.length > INITIAL_CAPACITY * 16 && (lastIndex - baseIndex) * 16 < entries.length) {
+            resize(entries.length / 2);
+        }
+    }
+
+    void reset(long index, long term) {
+        Arrays.fill(entries, null);
+        membershipIndexes.clear();
+        baseByteOffset = 0;
+        baseIndex = index;
+        baseTerm = term;
+        lastIndex = index;
+        commitIndex = 0;
+    }
+
+    private long getByteOffset(long index) {
+        return index <= baseIndex ? baseByteOffset : byteOffsets[getSlot(index)];
+    }
+
+    private int getSlot(long index) {
+        return (int) (index & (entries.length - 1));
+    }
+
+    private void resize(int capacity) {
+        @Nullable Entry[] newEntries = new Entry[capacity];
+        long[] newByteOffsets = new long[capacity];
+        for (long index = baseIndex + 1; index <= lastIndex; index++) {
+            newEntries[(int) (index & (capacity - 1))] = entries[getSlot(index)];
+            newByteOffsets[(int) (index & (capacity - 1))] = byteOffsets[getSlot(index)];
+        }
+        entries = newEntries;
+        byteOffsets = newByteOffsets;
+    }
+}

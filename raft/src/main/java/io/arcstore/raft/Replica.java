@@ -1,0 +1,309 @@
+package io.arcstore.raft;
+
+import io.arcstore.raft.RaftMessage.Append;
+import io.arcstore.raft.RaftMessage.AppendAccepted;
+import io.arcstore.raft.RaftMessage.AppendRejected;
+import io.arcstore.raft.RaftMessage.TimeoutNow;
+import io.arcstore.raft.RaftMessage.VoteReply;
+import io.arcstore.raft.RaftMessage.VoteRequest;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instance of one member of a Raft group. It owns no thread, socket, disk or clock.
+ *
+ * <p>After any input the host calls {@link #flush}, applies what is committed, and calls {@link #tick} every few
+ * milliseconds until that returns false. An idle group therefore has no timer and sends no message: the host tracks
+ * liveness per node pair and reports changes through {@link #onPeerChanged}.
+ */
+public final class Replica {
+    private static final byte[] NO_COMMAND = new byte[0];
+
+    final Voter self;
+    final RaftLog log;
+    final RaftHost host;
+    final LogPersistence persistence;
+
+    private final Election election;
+    private final Follower follower;
+    private @Nullable Leader leader;
+    private @Nullable String leaderId;
+    private long term;
+    private boolean hasState;
+    private Goal goal = Goal.NONE;
+
+    /** Creates a follower on a durable log. If the log has no membership, the replica waits for a snapshot. */
+    public Replica(Voter self, RaftLog log, RaftHost host) {
+        this.self = self;
+        this.log = log;
+        this.host = host;
+        this.term = log.getLastTerm();
+        this.hasState = log.getMembership() != null;
+        this.persistence = new LogPersistence(log, host, this::onDurable);
+        this.election = new Election(this);
+        this.follower = new Follower(this);
+    }
+
+    /** Draws the token of a new instance. */
+    public static long createToken(RandomGenerator random) {
+        return random.nextLong(1, Long.MAX_VALUE);
+    }
+
+    public Voter getSelf() {
+        return self;
+    }
+
+    public RaftLog getLog() {
+        return log;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public @Nullable String getLeaderId() {
+        return leaderId;
+    }
+
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    /** Returns whether this is a leader whose commit index covers everything that earlier leaders committed. */
+    public boolean isEstablishedLeader() {
+        return leader != null && leader.hasCommittedInTerm();
+    }
+
+    /** Returns whether {@link #propose} may be called. It is false during a leadership transfer. */
+    public boolean canPropose() {
+        return leader != null && !leader.isTransferring();
+    }
+
+    /** Returns whether this instance holds a seat. A restarted replica does not, until the others have admitted it. */
+    public boolean isVoter() {
+        Membership membership = log.getMembership();
+        return hasState && membership != null && membership.hasVoter(self);
+    }
+
+    /** On an established leader, returns the reachable nodes that hold a committed seat. Otherwise it is empty. */
+    public List<String> getLiveVoters() {
+        return leader == null ? List.of() : leader.getLiveVoters();
+    }
+
+    /** On a leader, returns the nodes that it replicates to. Otherwise it is empty. */
+    public Collection<String> getFollowerIds() {
+        return leader == null ? List.of() : leader.getFollowerIds();
+    }
+
+    /** Returns the unreachable nodes whose answer an election may need. It is empty while there is a live leader. */
+    public List<String> getAwaitedNodes() {
+        return hasLiveLeader() ? List.of() : election.getAwaitedNodes();
+    }
+
+    /**
+     * Starts the first term of a group that a split has created. The entry of the split names the leader, so all
+     * replicas agree on it without an election.
+     */
+    public void assumeLeader(Voter firstLeader) {
+        long firstTerm = log.getTerm(log.getBaseIndex()) + 1;
+        if (firstTerm > term) {
+            observeTerm(firstTerm);
+            election.forbidVoteInTerm();
+            if (firstLeader.equals(self)) {
+                becomeLeader(null);
+            } else if (!firstLeader.nodeId().equals(self.nodeId())) {
+                leaderId = firstLeader.nodeId();
+            }
+        }
+    }
+
+    /** Appends a command and returns its index. */
+    public long propose(long key, byte[] command) {
+        if (!canPropose()) {
+            throw new IllegalStateException(self + " cannot propose in term " + term + "; its leader is " + leaderId);
+        }
+        log.append(new Entry(term, key, command, null));
+        return log.getLastIndex();
+    }
+
+    public void step(String senderId, RaftMessage message) {
+        if (!(message instanceof VoteRequest request && request.isPreVote())) {
+            observeTerm(message.term());
+        }
+        if (message instanceof VoteRequest request) {
+            election.onVoteRequest(senderId, request);
+        } else if (message instanceof VoteReply reply) {
+            election.onVoteReply(senderId, reply);
+        } else if (message.term() < term) {
+            if (message instanceof Append append) {
+                host.send(senderId, new AppendRejected(term, self.token(), append.previousIndex(), 0));
+            }
+        } else if (message instanceof Append append) {
+            acceptLeader(senderId);
+            follower.onAppend(senderId, append);
+        } else if (message instanceof TimeoutNow) {
+            election.startTransferElection();
+        } else if (leader != null && message instanceof AppendAccepted accepted) {
+            leader.onAccepted(senderId, accepted);
+        } else if (leader != null && message instanceof AppendRejected rejected) {
+            leader.onRejected(senderId, rejected);
+        }
+    }
+
+    /** Stores and sends the entries appended since the last call. */
+    public void flush() {
+        persistence.submitNewEntries();
+        if (leader != null) {
+            leader.sendNewEntries();
+        }
+    }
+
+    /** Runs the timeouts, and returns whether it must be called again even without further input. */
+    public boolean tick() {
+        if (leader != null && !leader.hasLiveQuorum()) {
+            stepDown();
+        }
+        return leader != null ? leader.tick() : election.tick();
+    }
+
+    /** Reports a new {@link PeerState} of a node, or that it has restarted. */
+    public void onPeerChanged(String nodeId, boolean hasRestarted) {
+        if (leader != null) {
+            leader.onPeerChanged(nodeId, hasRestarted);
+        } else if (hasRestarted) {
+            forgetLeader(nodeId);
+        }
+        election.resetBackoff();
+    }
+
+    /** Stops believing that {@code nodeId} leads. If it does, it corrects this when it is asked for a vote. */
+    public void forgetLeader(String nodeId) {
+        if (leader == null && nodeId.equals(leaderId)) {
+            leaderId = null;
+        }
+    }
+
+    /** On a leader, sends {@code nodeId} an append at once, whose reply reveals its state or a higher term. */
+    public void contactFollower(String nodeId) {
+        if (leader != null) {
+            leader.contactFollower(nodeId);
+        }
+    }
+
+    public void setGoal(Goal newGoal) {
+        goal = newGoal;
+    }
+
+    /** On a leader, stops or resumes the advance of the commit index. Replication goes on meanwhile. */
+    public void setCommitHeld(boolean isHeld) {
+        if (leader != null) {
+            leader.setCommitHeld(isHeld);
+        }
+    }
+
+    /** Moves to {@code observedTerm} as a follower, if it is higher than the current term. */
+    public void observeTerm(long observedTerm) {
+        if (observedTerm > term) {
+            term = observedTerm;
+            stepDown();
+            follower.onNewTerm();
+            election.onNewTerm();
+        }
+    }
+
+    /** Takes note that another replica has committed the entry with this index and term. */
+    public void observeCommit(long index, long entryTerm) {
+        if (hasState && leader == null && log.getTerm(index) == entryTerm) {
+            log.commitTo(index);
+        }
+    }
+
+    /**
+     * Reports that the state machine is being replaced. Until {@link #restore}, the replica keeps its log and so may
+     * vote and confirm reads, but it neither accepts entries nor stands for election.
+     */
+    public void discardState() {
+        hasState = false;
+        stepDown();
+        election.cancelRound();
+    }
+
+    /** Reports a durable snapshot of the committed entry {@code index}, which the log does not hold. */
+    public void restore(long index, long entryTerm, Membership membership) {
+        observeTerm(entryTerm);
+        log.reset(index, entryTerm);
+        log.attachToState(index, entryTerm, membership);
+        persistence.onReset();
+        follower.onNewTerm();
+        hasState = true;
+    }
+
+    /** Stores the commit index and, again, the entries after {@code appliedIndex}, so that older records can be deleted. */
+    public void persistAfter(long appliedIndex) {
+        persistence.submitAfter(appliedIndex);
+    }
+
+    /** Drops applied entries from memory: those that every replica holds, or with {@code isForced} all of them. */
+    public void compactLog(long appliedIndex, boolean isForced) {
+        long retainIndex = leader != null ? leader.getRetainIndex() : follower.getRetainIndex();
+        long index = Math.min(appliedIndex, persistence.getSubmittedIndex());
+        log.compactTo(isForced ? index : Math.min(index, retainIndex));
+    }
+
+    Goal getGoal() {
+        return goal;
+    }
+
+    boolean hasState() {
+        return hasState;
+    }
+
+    Membership getMembership() {
+        return Objects.requireNonNull(log.getMembership());
+    }
+
+    boolean isReachable(String nodeId) {
+        return nodeId.equals(self.nodeId()) || host.getPeerState(nodeId).isReachable();
+    }
+
+    boolean hasLiveLeader() {
+        return leaderId != null && isReachable(leaderId);
+    }
+
+    /** Appends an entry without a command: a membership change, or the first entry of a term. */
+    void appendControlEntry(@Nullable Membership membership) {
+        log.append(new Entry(term, Entry.ALL_KEYS, NO_COMMAND, membership));
+    }
+
+    /** {@code recoveredMembership} replaces the tokens of restarted voters after a recovery election. */
+    void becomeLeader(@Nullable Membership recoveredMembership) {
+        election.onLeaderFound();
+        leaderId = self.nodeId();
+        appendControlEntry(recoveredMembership);
+        leader = new Leader(this);
+    }
+
+    private void acceptLeader(String senderId) {
+        if (leader != null) {
+            throw new IllegalStateException("both " + self.nodeId() + " and " + senderId + " lead term " + term);
+        }
+        leaderId = senderId;
+        election.onLeaderFound();
+    }
+
+    private void stepDown() {
+        leader = null;
+        leaderId = null;
+    }
+
+    private void onDurable() {
+        if (leader != null) {
+            leader.advanceCommit();
+        } else if (leaderId != null) {
+            follower.acknowledgeNewEntries(leaderId);
+        }
+    }
+}
