@@ -20,6 +20,7 @@
     <module>model</module>
     <module>raft</module>
     <module>protocol</module>
+    <module>routing</module>
     <module>node</module>
     <module>storage</module>
     <module>client</module>
@@ -81,6 +82,11 @@
       <dependency>
         <groupId>io.arcstore</groupId>
         <artifactId>arcstore-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.arcstore</groupId>
+        <artifactId>arcstore-routing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>arcstore-client</artifactId>
-  <description>The Java client: routing, hedging and retries.</description>
+  <description>The Java client.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -19,7 +19,7 @@
   <dependencies>
     <dependency>
       <groupId>io.arcstore</groupId>
-      <artifactId>arcstore-protocol</artifactId>
+      <artifactId>arcstore-routing</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

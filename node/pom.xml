@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.arcstore</groupId>
-      <artifactId>arcstore-protocol</artifactId>
+      <artifactId>arcstore-routing</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -1,4 +1,4 @@
-/** The Java client: routing, hedging and retries. */
+/** The Java client. Start at {@link io.arcstore.client.ArcstoreClient}. */
 @NullMarked
 package io.arcstore.client;
 

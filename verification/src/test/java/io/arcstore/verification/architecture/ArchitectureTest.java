@@ -11,16 +11,26 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-    private static final List<String> MODULES =
-            List.of("model", "raft", "protocol", "node", "storage", "client", "server", "bench", "cli", "verification");
+    private static final List<String> MODULES = List.of(
+            "model",
+            "raft",
+            "protocol",
+            "routing",
+            "node",
+            "storage",
+            "client",
+            "server",
+            "bench",
+            "cli",
+            "verification");
 
     private static final JavaClasses MAIN_CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("io.arcstore");
 
-    private static final JavaClasses SIMULATED_CLASSES =
-            MAIN_CLASSES.that(resideInAnyPackage("io.arcstore.model..", "io.arcstore.raft..", "io.arcstore.node.."));
+    private static final JavaClasses SIMULATED_CLASSES = MAIN_CLASSES.that(resideInAnyPackage(
+            "io.arcstore.model..", "io.arcstore.raft..", "io.arcstore.routing..", "io.arcstore.node.."));
 
     @Test
     void simulatedModulesPerformNoIo() {
@@ -51,12 +61,13 @@ class ArchitectureTest {
         layers = layers.whereLayer("model").mayNotAccessAnyLayer();
         layers = layers.whereLayer("raft").mayNotAccessAnyLayer();
         layers = layers.whereLayer("protocol").mayOnlyAccessLayers("model", "raft");
-        layers = layers.whereLayer("node").mayOnlyAccessLayers("model", "raft", "protocol");
-        layers = layers.whereLayer("storage").mayOnlyAccessLayers("model", "raft", "protocol", "node");
-        layers = layers.whereLayer("client").mayOnlyAccessLayers("model", "raft", "protocol");
-        layers = layers.whereLayer("bench").mayOnlyAccessLayers("model", "protocol", "client");
+        layers = layers.whereLayer("routing").mayOnlyAccessLayers("model", "protocol");
+        layers = layers.whereLayer("node").mayOnlyAccessLayers("model", "raft", "protocol", "routing");
+        layers = layers.whereLayer("storage").mayOnlyAccessLayers("model", "raft", "protocol", "routing", "node");
+        layers = layers.whereLayer("client").mayOnlyAccessLayers("model", "raft", "protocol", "routing");
+        layers = layers.whereLayer("bench").mayOnlyAccessLayers("model", "protocol", "routing", "client");
         layers = layers.whereLayer("server")
-                .mayOnlyAccessLayers("model", "raft", "protocol", "node", "storage", "client");
+                .mayOnlyAccessLayers("model", "raft", "protocol", "routing", "node", "storage", "client");
         layers = layers.whereLayer("verification").mayNotBeAccessedByAnyLayer();
         layers.ensureAllClassesAreContainedInArchitecture().check(MAIN_CLASSES);
     }

@@ -1,0 +1,185 @@
+package io.arcstore.client;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.routing.Document;
+import io.arcstore.routing.ExportPage;
+import io.arcstore.routing.Operation;
+import io.arcstore.routing.Page;
+import io.arcstore.routing.Subring;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client of one cluster. Create one per process and close it at the end.
+ *
+ * <p>Every failure is an {@link ArcstoreException}: blocking methods throw it, and asynchronous methods complete their
+ * future with it. A failed write has not been and never will be applied, unless the code is {@link
+ * ErrorCode#OUTCOME_UNKNOWN}. A write returns the version of every document that it stored.
+ *
+ * <p>Futures complete on an I/O thread, so their dependent actions must not block. A blocking method that is called on
+ * an I/O thread throws {@link IllegalStateException}.
+ */
+public interface ArcstoreClient extends AutoCloseable {
+    /** Creates a client and fetches the topology. Throws UNAVAILABLE or UNAUTHENTICATED if no seed supplies it. */
+    static ArcstoreClient connect(ClientOptions options) {
+        ArcstoreClient client = open(options);
+        try {
+            client.fetchTopology();
+            return client;
+        } catch (RuntimeException failure) {
+            client.close();
+            throw failure;
+        }
+    }
+
+    /** Creates a client that contacts no node before its first call, so the cluster need not exist yet. */
+    static ArcstoreClient open(ClientOptions options) {
+        throw new UnsupportedOperationException("the transport is not implemented yet");
+    }
+
+    /** Reads one linearizable snapshot of {@code subrings}, which must lie in one root. */
+    CompletableFuture<Page> readAsync(String coordinate, List<Subring> subrings);
+
+    /** Applies {@code operations}, which must lie in one root, atomically and in order. */
+    CompletableFuture<Long> batchAsync(List<Operation> operations);
+
+    /**
+     * Reads the next part of an export of the subtree of {@code coordinate}, which may be above the root, or of the
+     * whole cluster for null. An export is not a snapshot: it yields each document that exists throughout exactly once,
+     * also across splits and moves.
+     */
+    CompletableFuture<ExportPage> exportPageAsync(@Nullable String coordinate, @Nullable String cursor);
+
+    /** Finds the arcs of the subtree of {@code coordinate}, and asks their owners for the current leaders. */
+    CompletableFuture<Location> locateAsync(String coordinate);
+
+    /** Asks every member for its status, in parallel. */
+    CompletableFuture<ClusterStatus> getStatusAsync();
+
+    /** Fetches the topology of any node. It can be behind the controller's. */
+    CompletableFuture<Topology> fetchTopologyAsync();
+
+    /**
+     * Sends {@code request} once to {@code node}: a member id, or {@code host:port}. A {@link Response.Refusal} is a
+     * normal result here. Its code is UNAVAILABLE if the request was not sent, and OUTCOME_UNKNOWN if it had no answer.
+     */
+    CompletableFuture<Response> callNodeAsync(String node, Request request, Duration timeout);
+
+    /**
+     * Sends {@code request} to the leader of the controller, and repeats it after a leader change or a lost connection,
+     * so it must be idempotent. A {@link Response.Refusal} is a normal result here, also after the timeout.
+     */
+    CompletableFuture<Response> callControllerAsync(ControllerRequest request, Duration timeout);
+
+    /** Closes the connections. Incomplete calls fail with UNAVAILABLE or OUTCOME_UNKNOWN. */
+    @Override
+    void close();
+
+    default CompletableFuture<Optional<Document>> getAsync(String coordinate) {
+        return readAsync(coordinate, List.of(Subring.ofDocument("")))
+                .thenApply(page -> page.subrings().get(0).documents().stream().findFirst());
+    }
+
+    /** Reads the document at {@code coordinate} and up to {@code limit} descendants, or continues from {@code cursor}. */
+    default CompletableFuture<Page> readSubtreeAsync(String coordinate, int limit, @Nullable String cursor) {
+        return readAsync(
+                coordinate, List.of(Subring.ofSubtree("").withLimit(limit).withCursor(cursor)));
+    }
+
+    /** Applies one operation, such as {@code Operation.put(coordinate, json).ifAbsent()}. */
+    default CompletableFuture<Long> writeAsync(Operation operation) {
+        return batchAsync(List.of(operation));
+    }
+
+    default CompletableFuture<Long> putAsync(String coordinate, byte[] json) {
+        return writeAsync(Operation.put(coordinate, json));
+    }
+
+    default CompletableFuture<Long> patchAsync(String coordinate, byte[] mergePatch) {
+        return writeAsync(Operation.patch(coordinate, mergePatch));
+    }
+
+    default CompletableFuture<Long> deleteAsync(String coordinate) {
+        return writeAsync(Operation.delete(coordinate));
+    }
+
+    default CompletableFuture<Long> deleteSubtreeAsync(String coordinate) {
+        return writeAsync(Operation.deleteSubtree(coordinate));
+    }
+
+    default Optional<Document> get(String coordinate) {
+        return Futures.await(() -> getAsync(coordinate));
+    }
+
+    default Page read(String coordinate, List<Subring> subrings) {
+        return Futures.await(() -> readAsync(coordinate, subrings));
+    }
+
+    default Page readSubtree(String coordinate, int limit, @Nullable String cursor) {
+        return Futures.await(() -> readSubtreeAsync(coordinate, limit, cursor));
+    }
+
+    default long batch(List<Operation> operations) {
+        return Futures.await(() -> batchAsync(operations));
+    }
+
+    default long write(Operation operation) {
+        return Futures.await(() -> writeAsync(operation));
+    }
+
+    default long put(String coordinate, byte[] json) {
+        return write(Operation.put(coordinate, json));
+    }
+
+    default long patch(String coordinate, byte[] mergePatch) {
+        return write(Operation.patch(coordinate, mergePatch));
+    }
+
+    default long delete(String coordinate) {
+        return write(Operation.delete(coordinate));
+    }
+
+    default long deleteSubtree(String coordinate) {
+        return write(Operation.deleteSubtree(coordinate));
+    }
+
+    /** Passes every document of an export to {@code consumer} on the calling thread; see {@link #exportPageAsync}. */
+    default void export(@Nullable String coordinate, Consumer<Document> consumer) {
+        ExportPage page = Futures.await(() -> exportPageAsync(coordinate, null));
+        while (page.cursor() != null) {
+            CompletableFuture<ExportPage> next = exportPageAsync(coordinate, page.cursor());
+            page.documents().forEach(consumer);
+            page = Futures.await(() -> next);
+        }
+        page.documents().forEach(consumer);
+    }
+
+    default Location locate(String coordinate) {
+        return Futures.await(() -> locateAsync(coordinate));
+    }
+
+    default ClusterStatus getStatus() {
+        return Futures.await(this::getStatusAsync);
+    }
+
+    default Topology fetchTopology() {
+        return Futures.await(this::fetchTopologyAsync);
+    }
+
+    default Response callNode(String node, Request request, Duration timeout) {
+        return Futures.await(() -> callNodeAsync(node, request, timeout));
+    }
+
+    default Response callController(ControllerRequest request, Duration timeout) {
+        return Futures.await(() -> callControllerAsync(request, timeout));
+    }
+}

@@ -1,0 +1,27 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.StoredDocument;
+
+/** A document that was read. Its coordinate is decoded on each call, so a reader that ignores it pays nothing for it. */
+public record Document(StoredDocument stored) {
+    public Coordinate getCoordinate() {
+        return PositionCodec.decode(stored.position());
+    }
+
+    /** Returns a positive number that this coordinate never has with another content. */
+    public long getVersion() {
+        return stored.version();
+    }
+
+    /** Returns the bytes that were stored, without copying them. */
+    public byte[] getJson() {
+        return stored.json();
+    }
+
+    @Override
+    public String toString() {
+        return getCoordinate() + "@" + getVersion();
+    }
+}

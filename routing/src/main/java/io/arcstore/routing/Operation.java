@@ -1,0 +1,54 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Mutation;
+
+/**
+ * A write of one coordinate, with an optional condition. The values are validated when it is sent, and the caller must
+ * not modify {@code json} until the write completes.
+ *
+ * @param expectedVersion a version, {@link Mutation#ABSENT} or {@link Mutation#ANY_VERSION}
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Operation(Mutation.Kind kind, String coordinate, byte[] json, long expectedVersion) {
+    private static final byte[] NO_JSON = {};
+
+    public static Operation put(String coordinate, byte[] json) {
+        return new Operation(Mutation.Kind.PUT, coordinate, json, Mutation.ANY_VERSION);
+    }
+
+    /** Applies a JSON Merge Patch (RFC 7396). It fails with NOT_FOUND if the document is absent. */
+    public static Operation patch(String coordinate, byte[] mergePatch) {
+        return new Operation(Mutation.Kind.PATCH, coordinate, mergePatch, Mutation.ANY_VERSION);
+    }
+
+    /** Deletes one document, and succeeds if it is absent. */
+    public static Operation delete(String coordinate) {
+        return new Operation(Mutation.Kind.DELETE, coordinate, NO_JSON, Mutation.ANY_VERSION);
+    }
+
+    /** Deletes a document and all its descendants. A condition applies to the document itself. */
+    public static Operation deleteSubtree(String coordinate) {
+        return new Operation(Mutation.Kind.DELETE_SUBTREE, coordinate, NO_JSON, Mutation.ANY_VERSION);
+    }
+
+    /** Changes nothing; with a condition, it guards the other operations of a batch. */
+    public static Operation check(String coordinate) {
+        return new Operation(Mutation.Kind.CHECK, coordinate, NO_JSON, Mutation.ANY_VERSION);
+    }
+
+    /** Requires the document to have {@code version}. Throws INVALID_REQUEST unless the version is positive. */
+    public Operation ifVersion(long version) {
+        if (version <= 0) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST, "expected version is " + version + "; a version is positive");
+        }
+        return new Operation(kind, coordinate, json, version);
+    }
+
+    /** Requires the document to be absent. */
+    public Operation ifAbsent() {
+        return new Operation(kind, coordinate, json, Mutation.ABSENT);
+    }
+}
