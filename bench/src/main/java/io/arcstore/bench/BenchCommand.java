@@ -1,0 +1,81 @@
+package io.arcstore.bench;
+
+import io.arcstore.bench.driver.Driver;
+import io.arcstore.bench.driver.MongodbDriver;
+import io.arcstore.bench.driver.MongodbDriver.ReadGuarantee;
+import io.arcstore.bench.driver.Peer;
+import io.arcstore.bench.driver.PostgresqlDriver;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code arcstore bench}. Exits with 1 if an answer was wrong or the run failed; request errors are only reported. */
+@Command(
+        name = "bench",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        description = "Runs the marketplace workload in open loop and checks every answer.")
+public final class BenchCommand implements Callable<Integer> {
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
+    @Mixin
+    private BenchSettings settings = new BenchSettings();
+
+    @Option(
+            names = "--peer",
+            paramLabel = "DIRECTORY",
+            description = "Measure the database that scripts/peers started in DIRECTORY instead of Arcstore.")
+    private @Nullable Path peerDirectory;
+
+    @Option(names = "--read-concern", paramLabel = "LEVEL", description = "For MongoDB: linearizable or majority.")
+    private String readConcern = "linearizable";
+
+    @Option(names = "--json", description = "Print the result as JSON.")
+    private boolean printsJson;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new BenchCommand()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        CommandLine commandLine = spec.commandLine();
+        ReadGuarantee guarantee;
+        try {
+            settings.validate();
+            guarantee = BenchSettings.parseChoice("--read-concern", readConcern, ReadGuarantee.class);
+        } catch (IllegalArgumentException invalid) {
+            throw new ParameterException(commandLine, invalid.getMessage(), invalid);
+        }
+        try (Driver driver = openPeer(Peer.readFrom(java.util.Objects.requireNonNull(peerDirectory)), guarantee)) {
+            Report report = new Benchmark(driver, settings, commandLine.getErr()).run();
+            PrintWriter output = commandLine.getOut();
+            output.print(printsJson ? report.toJson() + System.lineSeparator() : report.toText());
+            output.flush();
+            return report.wrongAnswerCount() == 0 ? 0 : 1;
+        } catch (BenchException | IOException failure) {
+            commandLine.getErr().println(failure.getMessage());
+            return 1;
+        }
+    }
+
+    private Driver openPeer(Peer peer, ReadGuarantee guarantee) {
+        return switch (peer.system()) {
+            case "postgresql" -> new PostgresqlDriver(peer, settings.getDataset());
+            case "mongodb" -> new MongodbDriver(peer, settings.getDataset(), guarantee);
+            default -> throw new BenchException("peer.json names an unknown system: " + peer.system());
+        };
+    }
+}

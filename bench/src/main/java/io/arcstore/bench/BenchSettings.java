@@ -1,0 +1,139 @@
+package io.arcstore.bench;
+
+import io.arcstore.bench.workload.Dataset;
+import io.arcstore.bench.workload.Mix;
+import io.arcstore.bench.workload.Shard;
+import java.util.Arrays;
+import java.util.Locale;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The options of a run that apply to every database. Not modified after parsing. */
+public final class BenchSettings {
+    /** Which roots the final pass reads back. */
+    enum Verification {
+        WRITTEN,
+        ALL,
+        NONE
+    }
+
+    static final int MAX_RATE = 10_000_000;
+
+    private static final int MAX_SECONDS = 86_400;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "R",
+            description = "Page reads per second over all shards; writes per second with --mix write-only.")
+    int rate = 5000;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "Length of the measurement.")
+    int durationSeconds = 30;
+
+    @Option(names = "--warmup", paramLabel = "SECONDS", description = "Traffic before the measurement.")
+    int warmupSeconds = 10;
+
+    @Option(names = "--window", paramLabel = "SECONDS", description = "Length of a latency window.")
+    int windowSeconds = 10;
+
+    @Option(names = "--shoppers", paramLabel = "N", description = "Shoppers; there are 3 sellers for every 40.")
+    int shopperCount = 20_000;
+
+    @Option(names = "--seed", paramLabel = "S", description = "Determines the documents and the request schedule.")
+    long seed = 1;
+
+    @Option(names = "--mix", paramLabel = "MIX", description = "marketplace, read-only or write-only.")
+    private String mix = "marketplace";
+
+    @Option(
+            names = "--top-seller-share",
+            paramLabel = "FRACTION",
+            description = "The top seller's share of writes and of seller pages.")
+    double topSellerShare = 0.3;
+
+    @Option(names = "--top-seller-orders", paramLabel = "N", description = "Preloaded orders of the top seller.")
+    int topSellerOrderCount = 1000;
+
+    @Option(names = "--order-ids", paramLabel = "ORDER", description = "The top seller's ids: increasing or random.")
+    private String orderIds = "increasing";
+
+    @Option(names = "--shard", paramLabel = "I/N", description = "Use only the roots whose index modulo N is I.")
+    private String shard = "0/1";
+
+    @Option(names = "--skip-load", description = "Use the data that an earlier run with this seed loaded.")
+    boolean skipsLoad;
+
+    @Option(names = "--verify", paramLabel = "ROOTS", description = "Roots to read back: written, all or none.")
+    private String verification = "written";
+
+    @Option(
+            names = "--find-max-rate",
+            description = "Starting at --rate, search for the highest rate with p99 <= 15 ms and no error.")
+    boolean findsMaxRate;
+
+    /**
+     * Parses the options of {@code arcstore bench}, such as {@code "--rate", "2000"}; the others keep their defaults.
+     *
+     * @throws IllegalArgumentException if a value is out of range
+     */
+    public static BenchSettings parse(String... arguments) {
+        BenchSettings settings = CommandLine.populateCommand(new BenchSettings(), arguments);
+        settings.validate();
+        return settings;
+    }
+
+    void validate() {
+        requireRange("--rate", rate, 1, MAX_RATE);
+        requireRange("--duration", durationSeconds, 1, MAX_SECONDS);
+        requireRange("--warmup", warmupSeconds, 0, MAX_SECONDS);
+        requireRange("--window", windowSeconds, 1, MAX_SECONDS);
+        requireRange("--shoppers", shopperCount, getShard().count(), 1_000_000_000);
+        requireRange("--top-seller-share", topSellerShare, 0, 1);
+        requireRange("--top-seller-orders", topSellerOrderCount, 0, 100_000_000);
+        if (findsMaxRate && getShard().count() > 1) {
+            throw new IllegalArgumentException("--find-max-rate cannot be combined with --shard " + shard);
+        }
+        getMix();
+        getDataset();
+        getVerification();
+    }
+
+    Dataset getDataset() {
+        boolean hasRandomOrderIds = parseChoice("--order-ids", orderIds, OrderIds.class) == OrderIds.RANDOM;
+        return new Dataset(seed, shopperCount, topSellerOrderCount, hasRandomOrderIds);
+    }
+
+    Mix getMix() {
+        return parseChoice("--mix", mix, Mix.class);
+    }
+
+    Shard getShard() {
+        return Shard.parse(shard);
+    }
+
+    Verification getVerification() {
+        return parseChoice("--verify", verification, Verification.class);
+    }
+
+    /** Returns the constant whose name is {@code value} in upper case with underscores. */
+    static <E extends Enum<E>> E parseChoice(String option, String value, Class<E> type) {
+        var names = Arrays.stream(type.getEnumConstants())
+                .map(constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+                .toList();
+        if (!names.contains(value)) {
+            throw new IllegalArgumentException(option + " must be one of " + names + ", got " + value);
+        }
+        return type.getEnumConstants()[names.indexOf(value)];
+    }
+
+    private static void requireRange(String option, Number value, int minimum, int maximum) {
+        if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
+            throw new IllegalArgumentException(option + " must be " + minimum + " to " + maximum + ", got " + value);
+        }
+    }
+
+    private enum OrderIds {
+        INCREASING,
+        RANDOM
+    }
+}

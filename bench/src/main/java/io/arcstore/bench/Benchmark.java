@@ -1,0 +1,117 @@
+package io.arcstore.bench;
+
+import io.arcstore.bench.Report.Measurement;
+import io.arcstore.bench.Report.SearchStep;
+import io.arcstore.bench.check.Checker;
+import io.arcstore.bench.driver.Driver;
+import io.arcstore.bench.workload.Dataset;
+import io.arcstore.bench.workload.Documents;
+import io.arcstore.bench.workload.Mix;
+import io.arcstore.bench.workload.Root;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** One run of the marketplace workload: the load, one trial or a rate search, and the final pass. */
+public final class Benchmark {
+    private static final double LATENCY_BUDGET_MS = 15;
+    /** A rate fails above this write p99, or a database could serve pages cheaply by queueing the writes. */
+    private static final double WRITE_BACKLOG_LIMIT_MS = 500;
+
+    private final BenchSettings settings;
+    private final PrintWriter progress;
+    private final Marketplace marketplace;
+    private final BulkRunner runner;
+    private final SplittableRandom random;
+    private final List<SearchStep> searchSteps = new ArrayList<>();
+
+    Benchmark(Driver driver, BenchSettings settings, PrintWriter progress) {
+        this.settings = settings;
+        this.progress = new PrintWriter(progress, true);
+        this.runner = new BulkRunner(this.progress);
+        this.random = new SplittableRandom(settings.seed);
+        Dataset dataset = settings.getDataset();
+        var documents = new Documents(dataset);
+        // A run lasts at least one second, so the next run has a higher id.
+        long runId = Instant.now().getEpochSecond();
+        var checker = new Checker(dataset, documents, settings.getShard(), runId, !settings.skipsLoad);
+        this.marketplace = new Marketplace(dataset, documents, checker, driver, new Problems(this.progress));
+    }
+
+    Report run() throws InterruptedException {
+        var loader = new Loader(marketplace, settings.getShard(), runner);
+        if (settings.skipsLoad) {
+            loader.requireLoadedDataset();
+        } else {
+            loader.loadDataset();
+        }
+        Measurement measurement = settings.findsMaxRate ? findMaxRate() : runTrial(settings.rate);
+        long verifiedRootCount = new FinalPass(marketplace, runner).verifyRoots(selectRootsToVerify());
+        int maxRate = isWithinBudget(measurement) ? measurement.rate() : 0;
+        return new Report(
+                Report.FORMAT_VERSION,
+                marketplace.driver().getName(),
+                settings.seed,
+                settings.shopperCount,
+                marketplace.problems().getWrongAnswerCount(),
+                verifiedRootCount,
+                settings.findsMaxRate ? maxRate : null,
+                measurement,
+                searchSteps);
+    }
+
+    private Measurement runTrial(int rate) throws InterruptedException {
+        return new Trial(marketplace, settings, rate, progress).run(random);
+    }
+
+    private Measurement findMaxRate() throws InterruptedException {
+        var search = new RateSearch(settings.rate);
+        Measurement latest = runTrial(settings.rate);
+        Measurement best = latest;
+        while (true) {
+            boolean hasPassed = isWithinBudget(latest);
+            searchSteps.add(new SearchStep(
+                    latest.rate(),
+                    hasPassed,
+                    latest.pageP99Ms(),
+                    latest.writeP99Ms(),
+                    latest.errorCount(),
+                    latest.usage()));
+            progress.printf(
+                    "rate %,d: %s budget, page p99 %.2f ms, write p99 %.2f ms, %,d errors%n",
+                    latest.rate(),
+                    hasPassed ? "within" : "over",
+                    latest.pageP99Ms(),
+                    latest.writeP99Ms(),
+                    latest.errorCount());
+            if (hasPassed || !isWithinBudget(best)) {
+                best = latest;
+            }
+            OptionalInt nextRate = search.recordTrial(latest.rate(), hasPassed);
+            if (nextRate.isEmpty()) {
+                return best;
+            }
+            latest = runTrial(nextRate.getAsInt());
+        }
+    }
+
+    private boolean isWithinBudget(Measurement measurement) {
+        double writeLimitMs = settings.getMix() == Mix.WRITE_ONLY ? LATENCY_BUDGET_MS : WRITE_BACKLOG_LIMIT_MS;
+        return measurement.errorCount() == 0
+                && measurement.pageP99Ms() <= LATENCY_BUDGET_MS
+                && measurement.writeP99Ms() <= writeLimitMs;
+    }
+
+    private Stream<Root> selectRootsToVerify() {
+        Stream<Root> roots = marketplace.dataset().streamRoots(settings.getShard());
+        return switch (settings.getVerification()) {
+            case ALL -> roots;
+            case WRITTEN -> roots.filter(marketplace.checker()::isWritten);
+            case NONE -> Stream.empty();
+        };
+    }
+}

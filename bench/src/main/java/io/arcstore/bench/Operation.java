@@ -1,0 +1,28 @@
+package io.arcstore.bench;
+
+import io.arcstore.bench.workload.Request;
+
+/** The units in which latency is reported. */
+enum Operation {
+    SHOPPER_PAGE,
+    SELLER_PAGE,
+    NEW_ORDER,
+    CART_PUT,
+    CART_DELETE,
+    PROFILE_PATCH,
+    CHECKOUT;
+
+    /** A cart update counts as a put unless the cart's state makes it a removal when it is sent. */
+    static Operation forRequest(Request request) {
+        return switch (request.action()) {
+            case READ_PAGE -> request.root().isSeller() ? SELLER_PAGE : SHOPPER_PAGE;
+            case PLACE_ORDER -> NEW_ORDER;
+            case UPDATE_CART -> CART_PUT;
+            case PATCH_PROFILE -> PROFILE_PATCH;
+        };
+    }
+
+    boolean isWrite() {
+        return this != SHOPPER_PAGE && this != SELLER_PAGE;
+    }
+}

@@ -1,0 +1,28 @@
+package io.arcstore.bench.workload;
+
+/**
+ * Identifies a document within its root. An order's key is its id, from 1 to {@link #MAX_ORDER}. In descending key
+ * order, a root's first {@link #PAGE_DOCUMENT_COUNT} documents above the cart are its page.
+ */
+public final class Keys {
+    public static final long PROFILE = Long.MAX_VALUE;
+    public static final long BILLING = PROFILE - 1;
+    public static final long MAX_ORDER = BILLING - 1;
+    public static final long CART = 0;
+
+    public static final int PAGE_ORDER_COUNT = 10;
+    public static final int PAGE_DOCUMENT_COUNT = PAGE_ORDER_COUNT + 2;
+
+    private Keys() {}
+
+    /** Returns the document's path below its root. */
+    public static String toPath(long key) {
+        if (key == PROFILE) {
+            return "profile";
+        }
+        if (key == BILLING) {
+            return "billing";
+        }
+        return key == CART ? "cart" : "orders/" + key;
+    }
+}
