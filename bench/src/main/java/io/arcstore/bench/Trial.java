@@ -104,7 +104,7 @@ final class Trial {
             if (offsetNanos >= SECONDS.toNanos(settings.durationSeconds)) {
                 return;
             }
-            if (shard.contains(request.root())) {
+            if (shard.contains(request.root()) && !isSkippedByRamp(request, warmupNanos / 2)) {
                 long scheduledNanos = startNanos + offsetNanos;
                 for (long waitNanos; (waitNanos = scheduledNanos - System.nanoTime()) > 0; ) {
                     LockSupport.parkNanos(waitNanos);
@@ -112,6 +112,12 @@ final class Trial {
                 sendRequest(request, offsetNanos, scheduledNanos);
             }
         }
+    }
+
+    /** Raises the rate linearly over {@code rampNanos}, so that code that is not yet compiled builds no backlog. */
+    private static boolean isSkippedByRamp(Request request, long rampNanos) {
+        double uniformFraction = (request.offsetNanos() % 1000) / 1000.0;
+        return request.offsetNanos() < uniformFraction * rampNanos;
     }
 
     private void sendRequest(Request request, long offsetNanos, long scheduledNanos) {

@@ -2,6 +2,7 @@ package io.arcstore.bench.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.mongodb.MongoBulkWriteException;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCommandException;
 import com.mongodb.ReadConcern;
@@ -153,14 +154,21 @@ public final class MongodbDriver implements Driver {
 
     @Override
     public CompletableFuture<?> putAll(Root root, List<Document> documents) {
-        return CompletableFuture.runAsync(
-                () -> collection.bulkWrite(documents.stream()
-                        .map(document -> new ReplaceOneModel<>(
-                                createFilter(root, document.key()),
-                                encode(root, document.key(), document.json()),
-                                UPSERT))
-                        .toList()),
-                writers);
+        return CompletableFuture.runAsync(() -> insertOrReplace(root, documents), writers);
+    }
+
+    /** A multi-document insert is several times cheaper than upserts, but fails on an earlier load's data. */
+    private void insertOrReplace(Root root, List<Document> documents) {
+        List<BsonDocument> encoded = documents.stream()
+                .map(document -> encode(root, document.key(), document.json()))
+                .toList();
+        try {
+            collection.insertMany(encoded);
+        } catch (MongoBulkWriteException duplicateKey) {
+            collection.bulkWrite(encoded.stream()
+                    .map(document -> new ReplaceOneModel<>(Filters.eq(document.get("_id")), document, UPSERT))
+                    .toList());
+        }
     }
 
     @Override

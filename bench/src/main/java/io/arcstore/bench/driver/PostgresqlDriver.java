@@ -15,23 +15,42 @@ import io.vertx.sqlclient.Tuple;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * PostgreSQL with one table, in which a page is one prepared statement and one index scan on the primary. Documents
  * are text, so that reads convert nothing. See journal/benchmark-peer-schemas.md for the alternatives.
  */
 public final class PostgresqlDriver implements Driver {
-    private static final int EVENT_LOOP_COUNT = 4;
-    /** Reads are pipelined, which saves the server a wake-up for each of them. */
-    private static final int READ_CONNECTION_COUNT = Integer.getInteger("readers", 8);
+    private static final int EVENT_LOOP_COUNT = Integer.getInteger("loops", 8);
+    /** Reads are pipelined, which saves the server wake-ups. */
+    private static final int READ_CONNECTIONS_PER_LOOP = Integer.getInteger("readers", 1);
     /** Writes are not pipelined, because a commit blocks its connection until a standby has flushed it. */
-    private static final int WRITE_CONNECTION_COUNT = Integer.getInteger("writers", 64);
+    private static final int WRITE_CONNECTIONS_PER_LOOP = Integer.getInteger("writers", 4);
+
+    /** Each loop has its own pools, because a shared pool delivers all of one sender's results on one thread. */
+    private record EventLoop(Vertx vertx, SqlClient readers, SqlClient writers) {
+        static EventLoop create(PgConnectOptions options) {
+            Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+            return new EventLoop(
+                    vertx,
+                    PgBuilder.client()
+                            .with(new PoolOptions().setMaxSize(READ_CONNECTIONS_PER_LOOP))
+                            .connectingTo(options)
+                            .using(vertx)
+                            .build(),
+                    PgBuilder.pool()
+                            .with(new PoolOptions().setMaxSize(WRITE_CONNECTIONS_PER_LOOP))
+                            .connectingTo(options)
+                            .using(vertx)
+                            .build());
+        }
+    }
 
     private final Peer peer;
-    private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
-    private final SqlClient readers;
-    private final SqlClient writers;
+    private final List<EventLoop> loops;
     private final String selectPageSql;
     private final String selectRangeSql;
     private final String insertSql;
@@ -64,19 +83,14 @@ public final class PostgresqlDriver implements Driver {
                 .setUser("bench")
                 .setPassword(peer.password())
                 .setCachePreparedStatements(true);
-        readers = PgBuilder.client()
-                .with(new PoolOptions().setMaxSize(READ_CONNECTION_COUNT).setEventLoopSize(EVENT_LOOP_COUNT))
-                .connectingTo(connectOptions)
-                .using(vertx)
-                .build();
-        writers = PgBuilder.pool()
-                .with(new PoolOptions().setMaxSize(WRITE_CONNECTION_COUNT).setEventLoopSize(EVENT_LOOP_COUNT))
-                .connectingTo(connectOptions)
-                .using(vertx)
-                .build();
+        loops = Stream.generate(() -> EventLoop.create(connectOptions))
+                .limit(EVENT_LOOP_COUNT)
+                .toList();
         try {
             // The lock serializes shards that start together. The tuple target keeps large orders in the row.
-            writers.query("""
+            selectLoop()
+                    .writers
+                    .query("""
                             SELECT pg_advisory_xact_lock(0);
                             CREATE TABLE IF NOT EXISTS %s (root bigint, key bigint, body text, PRIMARY KEY (root, key))
                             WITH (toast_tuple_target = 8160)""".formatted(table))
@@ -141,7 +155,11 @@ public final class PostgresqlDriver implements Driver {
 
     @Override
     public void close() {
-        vertx.close().await();
+        loops.forEach(loop -> loop.vertx.close().await());
+    }
+
+    private EventLoop selectLoop() {
+        return loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
     }
 
     private static Tuple createRow(Root root, long key, byte[] json) {
@@ -149,7 +167,9 @@ public final class PostgresqlDriver implements Driver {
     }
 
     private CompletableFuture<List<Document>> select(String sql, Tuple parameters) {
-        return readers.preparedQuery(sql)
+        return selectLoop()
+                .readers
+                .preparedQuery(sql)
                 .collecting(Collectors.mapping(
                         row -> new Document(row.getLong(0), row.getString(1).getBytes(UTF_8)), Collectors.toList()))
                 .execute(parameters)
@@ -159,7 +179,9 @@ public final class PostgresqlDriver implements Driver {
     }
 
     private CompletableFuture<?> execute(String sql, Tuple parameters) {
-        return writers.preparedQuery(sql)
+        return selectLoop()
+                .writers
+                .preparedQuery(sql)
                 .execute(parameters)
                 .toCompletionStage()
                 .toCompletableFuture();

@@ -109,6 +109,7 @@ public final class Documents {
         json.append(",\"name\":\"").appendRandomElement(fragments.names);
         json.append("\",\"email\":\"").appendRandomToken();
         json.append("@example.com\",\"phone\":\"+").appendRandomNumber(10_000_000_000L, Integer.MAX_VALUE);
+        json.append("\",\"referral_code\":\"").appendRandomToken();
         json.append("\",\"locale\":\"").appendRandomElement(fragments.locales);
         json.append("\",\"about\":\"");
         for (int sentenceCount = json.nextInt(5); sentenceCount > 0; sentenceCount--) {
@@ -125,6 +126,8 @@ public final class Documents {
 
     private void appendBillingFields(JsonBuffer json) {
         json.append(",\"holder\":\"").appendRandomElement(fragments.names);
+        json.append("\",\"tax_id\":\"").appendRandomToken();
+        json.append("\",\"currency\":\"").appendRandomElement(fragments.currencies);
         json.append("\",\"balance_cents\":").appendRandomNumber(0, 100_000);
         json.append(",\"address\":").appendRandomElement(fragments.addresses);
         json.append(",\"methods\":[");
@@ -142,6 +145,9 @@ public final class Documents {
         json.append(",\"status\":\"").appendRandomElement(fragments.statuses);
         json.append("\",\"currency\":\"").appendRandomElement(fragments.currencies);
         json.append("\",\"total_cents\":").appendRandomNumber(199, 60_000);
+        json.append(",\"tax_cents\":").appendRandomNumber(0, 12_000);
+        json.append(",\"shipping_cents\":").appendRandomNumber(0, 1500);
+        json.append(",\"discount_cents\":").appendRandomNumber(0, 100);
         json.append(",\"payment\":{\"type\":\"").appendRandomElement(fragments.paymentMethods);
         json.append("\",\"reference\":\"").appendRandomToken().appendRandomToken();
         json.append("\"},\"shipping\":{\"recipient\":\"").appendRandomElement(fragments.names);

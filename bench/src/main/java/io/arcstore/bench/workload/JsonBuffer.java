@@ -32,8 +32,19 @@ final class JsonBuffer {
         return this;
     }
 
+    /** Appends a non-negative number without allocating. */
     JsonBuffer append(long number) {
-        return append(Long.toString(number));
+        length++;
+        for (long bound = 10; bound > 0 && bound <= number; bound *= 10) {
+            length++;
+        }
+        int index = length;
+        long remainder = number;
+        do {
+            bytes[--index] = (byte) ('0' + remainder % 10);
+            remainder /= 10;
+        } while (remainder > 0);
+        return this;
     }
 
     JsonBuffer appendRandomNumber(long origin, int range) {
