@@ -8,6 +8,7 @@ import io.arcstore.bench.driver.PostgresqlDriver;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -35,6 +36,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(
             names = "--peer",
+            required = true,
             paramLabel = "DIRECTORY",
             description = "Measure the database that scripts/peers started in DIRECTORY instead of Arcstore.")
     private @Nullable Path peerDirectory;
@@ -65,13 +67,13 @@ public final class BenchCommand implements Callable<Integer> {
             output.print(printsJson ? report.toJson() + System.lineSeparator() : report.toText());
             output.flush();
             return report.wrongAnswerCount() == 0 ? 0 : 1;
-        } catch (BenchException | IOException failure) {
+        } catch (BenchException | IOException | SQLException failure) {
             commandLine.getErr().println(failure.getMessage());
             return 1;
         }
     }
 
-    private Driver openPeer(Peer peer, ReadGuarantee guarantee) {
+    private Driver openPeer(Peer peer, ReadGuarantee guarantee) throws SQLException {
         return switch (peer.system()) {
             case "postgresql" -> new PostgresqlDriver(peer, settings.getDataset());
             case "mongodb" -> new MongodbDriver(peer, settings.getDataset(), guarantee);

@@ -47,8 +47,8 @@ public final class MongodbDriver implements Driver {
         LINEARIZABLE
     }
 
-    private static final int READ_THREAD_COUNT = Integer.getInteger("readers", 64);
-    private static final int WRITE_THREAD_COUNT = Integer.getInteger("writers", 64);
+    private static final int READ_THREAD_COUNT = 64;
+    private static final int WRITE_THREAD_COUNT = 64;
     private static final int ALREADY_INITIALIZED_CODE = 23;
     private static final WriteConcern DURABLE = WriteConcern.MAJORITY.withJournal(true);
     private static final ReplaceOptions UPSERT = new ReplaceOptions().upsert(true);
