@@ -18,6 +18,15 @@ public record Placement(
         Fence desiredFence,
         @Nullable Move move,
         @Nullable Split split) {
+    public boolean isFencePending() {
+        return desiredFence.epoch() > arc.fence().epoch();
+    }
+
+    /** Returns whether a move or a split is pending. */
+    public boolean isChanging() {
+        return move != null || split != null;
+    }
+
     /** Returns the owners after the pending move, if there is one. */
     public List<String> getTargetOwners() {
         return move == null ? arc.owners() : move.targetOwners();

@@ -1,9 +1,70 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Member;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A request to the leader of the arc {@link Arc#CONTROLLER_ID}. Other nodes answer NOT_OWNER, with a hint if they can. */
+/**
+ * A request to the leader of the arc {@link Arc#CONTROLLER_ID}. Other nodes answer NOT_OWNER, with a hint if they can.
+ *
+ * <p>Every request is idempotent: after NOT_OWNER, UNAVAILABLE, OUTCOME_UNKNOWN or a timeout, the caller repeats it.
+ * INVALID_REQUEST and FORBIDDEN mean that it cannot be met and has changed nothing.
+ */
 public sealed interface ControllerRequest extends Request {
     /** Asks for a {@link Response.TopologyResult} that includes every epoch committed before this request. */
     record ConfirmTopology(long baseEpoch) implements ControllerRequest {}
+
+    /**
+     * The periodic report of a node, which is also its sign of life. The answer is {@link Response.Done}, or for a
+     * removed node a {@link Response.TopologyResult} that says so.
+     *
+     * @param replicaCount how many replicas the node holds, led or not
+     * @param ledArcs the replicas that lead their arcs
+     */
+    record Report(String nodeId, long epoch, long backlogRecords, int replicaCount, List<ReplicaStatus> ledArcs)
+            implements ControllerRequest {}
+
+    /**
+     * Changes the members and answers {@link ControllerResponse.Committed} while data has still to move. A dry run
+     * changes nothing and answers {@link ControllerResponse.PlanPreview}.
+     */
+    record ChangeMembers(MemberChange change, boolean isDryRun) implements ControllerRequest {}
+
+    /** Replaces the settings that are not null, and answers {@link ControllerResponse.Committed}. */
+    record ChangeSettings(
+            @Nullable Long migrationBytesPerSecond,
+            @Nullable Long maxArcBytes,
+            @Nullable Long rebuildDelayMillis) implements ControllerRequest {}
+
+    /** Adds {@code nodeIds} to the drained nodes, then proceeds like {@link AwaitFences}. */
+    record Drain(List<String> nodeIds) implements ControllerRequest {}
+
+    /** Answers {@link ControllerResponse.ResumeRefused}, or ends the drain and proceeds like {@link AwaitFences}. */
+    record Resume() implements ControllerRequest {}
+
+    /**
+     * Asks for the {@link ControllerResponse.FenceProgress} of {@code epoch} or a later one. The answer comes when no
+     * fence is pending, or after about a second.
+     */
+    record AwaitFences(long epoch) implements ControllerRequest {}
+
+    /** What a {@link ChangeMembers} does. */
+    sealed interface MemberChange {}
+
+    /**
+     * Adds members. One that is already a member at the same address is left as it is.
+     *
+     * @param clusterId the cluster that the data directories of the nodes belong to, or null if they belong to none
+     */
+    record AddNodes(@Nullable String clusterId, List<Member> members) implements MemberChange {}
+
+    /** Moves every replica off the nodes, then bans their ids. */
+    record RemoveNodes(List<String> nodeIds) implements MemberChange {}
+
+    /** Removes {@code oldNodeId} and gives its weight to the member {@code newNodeId}. */
+    record ReplaceNode(String oldNodeId, String newNodeId) implements MemberChange {}
+
+    /** Sets the share of bytes and leaderships of a node, relative to the other weights. */
+    record SetWeight(String nodeId, double weight) implements MemberChange {}
 }

@@ -13,7 +13,8 @@ public sealed interface Response
                 Response.Refusal,
                 Response.TopologyResult,
                 Response.NodeStatus,
-                Response.Done {
+                Response.Done,
+                ControllerResponse {
     /**
      * One result per scan.
      *

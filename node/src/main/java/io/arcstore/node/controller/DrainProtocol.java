@@ -1,0 +1,135 @@
+package io.arcstore.node.controller;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.ControllerResponse.Blocker;
+import io.arcstore.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Drain and resume. Both commit one epoch that orders fences, and then wait until the rows show that the arcs have
+ * committed them. All state is in the topology, so the next leader of the controller continues after a crash.
+ *
+ * <p>A row without a pending fence covers the pieces of a split too. If the arc committed the fence first, the pieces
+ * inherit it. If it split first, the descriptor that reports the fence also reports the split, and the epoch that folds
+ * it adds the pieces with the fence pending.
+ */
+final class DrainProtocol {
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Further callers get the current progress at once. */
+    private static final int MAX_WAITERS = 64;
+
+    private final ControllerHost host;
+    private final TopologyWriter writer;
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    DrainProtocol(ControllerHost host, TopologyWriter writer) {
+        this.host = host;
+        this.writer = writer;
+    }
+
+    void drain(List<String> nodeIds, Consumer<Response> responder) {
+        writer.submit(draft -> closeFences(draft, nodeIds), epoch -> awaitFences(epoch, responder), responder::accept);
+    }
+
+    void resume(Consumer<Response> responder) {
+        Topology checked = host.getTopology();
+        if (!checked.getCluster().isDraining()) {
+            commitResume(checked, responder);
+            return;
+        }
+        new ResumeCheck(host, checked, blockers -> {
+                    if (blockers.isEmpty()) {
+                        commitResume(checked, responder);
+                    } else {
+                        responder.accept(new ControllerResponse.ResumeRefused(blockers));
+                    }
+                })
+                .start();
+    }
+
+    void awaitFences(long epoch, Consumer<Response> responder) {
+        if (host.getTopology().getEpoch() < epoch) {
+            responder.accept(Response.Refusal.of(
+                    ErrorCode.UNAVAILABLE, "node " + host.getNodeId() + " has not adopted epoch " + epoch));
+            return;
+        }
+        long waitNanos = waiters.size() < MAX_WAITERS ? MAX_WAIT_NANOS : 0;
+        waiters.add(new Waiter(host.getScheduler().getNanos() + waitNanos, responder));
+        answerWaiters();
+    }
+
+    /** Answers the callers whose wait is over: all of them if no fence is pending or the term has ended. */
+    void answerWaiters() {
+        if (waiters.isEmpty()) {
+            return;
+        }
+        ControllerResponse.FenceProgress progress = getProgress(host.getTopology());
+        long nowNanos = host.getScheduler().getNanos();
+        boolean isFinished = progress.pendingArcIds().isEmpty() || !writer.isLeading();
+        List<Waiter> due = waiters.stream()
+                .filter(waiter -> isFinished || nowNanos - waiter.deadlineNanos() >= 0)
+                .toList();
+        waiters.removeAll(due);
+        due.forEach(waiter -> waiter.responder().accept(progress));
+    }
+
+    private static void closeFences(TopologyDraft draft, List<String> nodeIds) {
+        if (nodeIds.isEmpty()) {
+            throw AdminEdits.createRefusal("nodeIds is empty; expected at least one node to drain");
+        }
+        nodeIds.forEach(nodeId -> AdminEdits.getMember(draft.getBase(), nodeId));
+        draft.addDrainedNodes(nodeIds);
+        for (Placement row : draft.getBase().getPlacements()) {
+            if (draft.requiresFence(row.arc().id(), row.getInvolvedNodes())) {
+                draft.orderFence(row.arc().id(), true);
+            }
+        }
+    }
+
+    private void commitResume(Topology checked, Consumer<Response> responder) {
+        writer.submit(
+                draft -> openFences(draft, checked.getEpoch()),
+                epoch -> awaitFences(epoch, responder),
+                refusal -> responder.accept(
+                        refusal.code() == ErrorCode.RESUME_REFUSED
+                                ? new ControllerResponse.ResumeRefused(
+                                        List.of(new Blocker(host.getNodeId(), refusal.message())))
+                                : refusal));
+    }
+
+    private static void openFences(TopologyDraft draft, long checkedEpoch) {
+        Topology topology = draft.getBase();
+        if (topology.getCluster().isDraining() && topology.getEpoch() != checkedEpoch) {
+            throw new ArcstoreException(
+                    ErrorCode.RESUME_REFUSED,
+                    "the epoch changed from " + checkedEpoch + " to " + topology.getEpoch() + " during the check");
+        }
+        draft.clearDrainedNodes();
+        topology.getPlacements().forEach(row -> draft.orderFence(row.arc().id(), false));
+    }
+
+    private static ControllerResponse.FenceProgress getProgress(Topology topology) {
+        List<Placement> rows = topology.getPlacements().stream()
+                .filter(row -> row.arc().id() != Arc.CONTROLLER_ID)
+                .toList();
+        return new ControllerResponse.FenceProgress(
+                topology.getEpoch(),
+                topology.getCluster().isDraining(),
+                rows.size(),
+                (int) rows.stream().filter(row -> row.desiredFence().isClosed()).count(),
+                rows.stream()
+                        .filter(Placement::isFencePending)
+                        .map(row -> row.arc().id())
+                        .toList());
+    }
+
+    private record Waiter(long deadlineNanos, Consumer<Response> responder) {}
+}

@@ -1,0 +1,80 @@
+package io.arcstore.node.controller;
+
+import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.Backlog;
+import io.arcstore.protocol.ControllerResponse.Blocker;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Asks every member of one topology for its status, and lists those that are on another epoch or have a backlog. */
+final class ResumeCheck {
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** A member that is behind is asked again, because the latest epoch may still be on its way. */
+    private static final int MAX_ATTEMPTS = 4;
+
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ControllerHost host;
+    private final Topology topology;
+    private final Consumer<List<Blocker>> onComplete;
+    private final Map<String, Response.NodeStatus> statuses = new TreeMap<>();
+    private int awaitedCount;
+
+    ResumeCheck(ControllerHost host, Topology topology, Consumer<List<Blocker>> onComplete) {
+        this.host = host;
+        this.topology = topology;
+        this.onComplete = onComplete;
+    }
+
+    void start() {
+        awaitedCount = topology.getCluster().members().size();
+        topology.getCluster().members().forEach(member -> requestStatus(member.id(), 1));
+    }
+
+    private void requestStatus(String nodeId, int attempt) {
+        host.call(nodeId, new Request.GetNodeStatus(), TIMEOUT_NANOS, response -> {
+            if (response instanceof Response.NodeStatus status) {
+                statuses.put(nodeId, status);
+                if (status.epoch() < topology.getEpoch() && attempt < MAX_ATTEMPTS) {
+                    host.getScheduler().schedule(RETRY_DELAY_NANOS, () -> requestStatus(nodeId, attempt + 1));
+                    return;
+                }
+            }
+            if (--awaitedCount == 0) {
+                onComplete.accept(findBlockers());
+            }
+        });
+    }
+
+    private List<Blocker> findBlockers() {
+        Backlog backlog = Backlog.compute(topology, statuses.values());
+        List<Blocker> blockers = new ArrayList<>();
+        for (Member member : topology.getCluster().members()) {
+            Response.NodeStatus status = statuses.get(member.id());
+            List<String> reasons = new ArrayList<>();
+            if (status == null) {
+                reasons.add("unreachable: it has not confirmed epoch " + topology.getEpoch());
+            } else if (!topology.getClusterId().equals(status.clusterId()) || status.epoch() != topology.getEpoch()) {
+                reasons.add("on epoch " + status.epoch() + "; expected epoch " + topology.getEpoch());
+            }
+            if (backlog.getRecords(member.id()) > 0) {
+                reasons.add("migration backlog of " + backlog.getRecords(member.id()) + " records");
+            }
+            if (!reasons.isEmpty()) {
+                blockers.add(new Blocker(member.id(), String.join(", and ", reasons)));
+            }
+        }
+        if (blockers.isEmpty() && backlog.isRebalancing()) {
+            blockers.add(new Blocker(
+                    host.getNodeId(), "migration backlog: the controller is still planning a change of the members"));
+        }
+        return blockers;
+    }
+}

@@ -1,0 +1,80 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The migration backlog: the records that are still to be copied, replayed or deleted. It combines what the nodes
+ * report with the orders of the topology, so it also covers steps that no node has started or heard of. Every pending
+ * step counts as at least one record.
+ *
+ * @param recordsByNode by member id, without the members that have none
+ * @param isRebalancing whether the planner has yet to confirm that a change of the members is complete
+ */
+public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
+    /** Computes the backlog from the {@code statuses} of those members that answered. */
+    public static Backlog compute(Topology topology, Collection<Response.NodeStatus> statuses) {
+        Map<Long, Map<String, Long>> documentCounts = new HashMap<>();
+        Map<String, Long> records = new TreeMap<>();
+        for (Response.NodeStatus status : statuses) {
+            for (ReplicaStatus replica : status.replicas()) {
+                long documentCount = replica.usage().documentCount();
+                documentCounts
+                        .computeIfAbsent(replica.arc().id(), arcId -> new TreeMap<>())
+                        .put(status.nodeId(), documentCount);
+                Placement placement = topology.findPlacement(replica.arc().id());
+                if (placement != null && !placement.getInvolvedNodes().contains(status.nodeId())) {
+                    records.merge(status.nodeId(), Math.max(1, documentCount), Long::sum);
+                }
+            }
+        }
+        for (Placement placement : topology.getPlacements()) {
+            if (placement.isChanging()) {
+                addOrder(placement, documentCounts.getOrDefault(placement.arc().id(), new TreeMap<>()), records);
+            }
+        }
+        for (Response.NodeStatus status : statuses) {
+            if (status.backlogRecords() > 0) {
+                records.merge(status.nodeId(), status.backlogRecords(), Math::max);
+            }
+        }
+        for (Member member : topology.getCluster().members()) {
+            if (member.isLeaving()) {
+                records.putIfAbsent(member.id(), 1L);
+            }
+        }
+        records.keySet().removeIf(nodeId -> topology.findMember(nodeId) == null);
+        return new Backlog(records, topology.getCluster().isRebalancing());
+    }
+
+    public long getRecords(String nodeId) {
+        return recordsByNode.getOrDefault(nodeId, 0L);
+    }
+
+    /** Returns the backlog of the cluster, which is zero only when no planned step remains. */
+    public long getTotalRecords() {
+        long total = recordsByNode.values().stream().mapToLong(Long::longValue).sum();
+        return isRebalancing ? Math.max(1, total) : total;
+    }
+
+    /** Charges what is left of a copy to its receiver, and an order that copies nothing to the preferred leader. */
+    private static void addOrder(Placement placement, Map<String, Long> documentCounts, Map<String, Long> records) {
+        long arcDocumentCount = documentCounts.values().stream().reduce(0L, Math::max);
+        boolean isCopying = false;
+        for (String target : placement.getTargetOwners()) {
+            if (!placement.arc().owners().contains(target)) {
+                records.merge(
+                        target, Math.max(1, arcDocumentCount - documentCounts.getOrDefault(target, 0L)), Long::sum);
+                isCopying = true;
+            }
+        }
+        if (!isCopying) {
+            records.merge(placement.preferredLeader(), 1L, Long::sum);
+        }
+    }
+}

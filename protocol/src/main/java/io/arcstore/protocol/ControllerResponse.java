@@ -1,0 +1,38 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Usage;
+import java.util.List;
+
+/** An answer to a {@link ControllerRequest}. */
+public sealed interface ControllerResponse extends Response {
+    /** The change is part of {@code epoch}. */
+    record Committed(long epoch) implements ControllerResponse {}
+
+    /**
+     * What a change of the members would move, with the orders that are already pending.
+     *
+     * @param splitCount how many arcs would be split first
+     * @param storedBytes the logical size of all replicas
+     */
+    record PlanPreview(long epoch, int splitCount, List<PlannedMove> moves, long storedBytes)
+            implements ControllerResponse {}
+
+    /**
+     * How far the arcs are with the fences of {@code epoch}. A drain has succeeded only when {@code isDraining} and
+     * {@code pendingArcIds} is empty.
+     *
+     * @param fencedArcCount the arcs that refuse writes, or will
+     * @param pendingArcIds the arcs that have not yet reported the fence that was ordered
+     */
+    record FenceProgress(long epoch, boolean isDraining, int arcCount, int fencedArcCount, List<Long> pendingArcIds)
+            implements ControllerResponse {}
+
+    /** The drain stays in force. */
+    record ResumeRefused(List<Blocker> blockers) implements ControllerResponse {}
+
+    /** A node that prevents a resume. */
+    record Blocker(String node, String reason) {}
+
+    /** One arc that {@code targetNodes} would copy and {@code sourceNodes} would delete. */
+    record PlannedMove(long arcId, List<String> sourceNodes, List<String> targetNodes, Usage usage) {}
+}
