@@ -131,14 +131,16 @@ final class ReportTable {
 
     private static ArcEntry createArcEntry(@Nullable ArcEntry previous, ReplicaStatus status, long nowNanos) {
         CounterSample sample = new CounterSample(nowNanos, status.readCount(), status.writeCount());
-        if (previous == null || previous.status().arc().splitEpoch() != status.arc().splitEpoch()) {
+        if (previous == null
+                || previous.status().arc().splitEpoch() != status.arc().splitEpoch()) {
             return new ArcEntry(status, nowNanos, sample, 0, 0);
         }
         CounterSample start = previous.windowStart();
         // The counters belong to one replica instance, so a new leader or a restart begins a new window.
-        boolean isSameInstance = String.valueOf(status.leader()).equals(previous.status().leader())
-                && sample.readCount() >= start.readCount()
-                && sample.writeCount() >= start.writeCount();
+        boolean isSameInstance =
+                String.valueOf(status.leader()).equals(previous.status().leader())
+                        && sample.readCount() >= start.readCount()
+                        && sample.writeCount() >= start.writeCount();
         long elapsedNanos = nowNanos - start.nanos();
         if (!isSameInstance || elapsedNanos < RATE_WINDOW_NANOS) {
             return new ArcEntry(

@@ -1,0 +1,61 @@
+package io.arcstore.node.controller;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Response;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides each next placement epoch. Every node has one, and it acts only while its node leads the controller's arc.
+ *
+ * <p>The controller moves no data. It writes orders into the topology, the leaders of the arcs carry them out and report
+ * their new descriptors, and it folds those into the next epoch. All that must survive a failover is in the topology, so
+ * each period of leadership starts with a fresh {@link ControllerSession}.
+ */
+public final class Controller {
+    /** Reports and plans are batched into at most one epoch per tick. */
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final ControllerHost host;
+    private @Nullable ControllerSession session;
+
+    public Controller(ControllerHost host) {
+        this.host = host;
+    }
+
+    public void start() {
+        host.getScheduler().schedule(TICK_NANOS, this::tick);
+    }
+
+    /** Handles any request but {@link ControllerRequest.ConfirmTopology}, which the node answers itself. */
+    public void onRequest(ControllerRequest request, Consumer<Response> responder) {
+        ControllerSession current = updateSession();
+        if (current == null) {
+            responder.accept(Response.Refusal.of(
+                    ErrorCode.NOT_OWNER, "node " + host.getNodeId() + " does not lead the controller"));
+        } else {
+            current.onRequest(request, responder);
+        }
+    }
+
+    private void tick() {
+        ControllerSession current = updateSession();
+        if (current != null) {
+            current.tick();
+        }
+        host.getScheduler().schedule(TICK_NANOS, this::tick);
+    }
+
+    private @Nullable ControllerSession updateSession() {
+        if (session != null && !session.isLeading()) {
+            session.close();
+            session = null;
+        }
+        if (session == null && host.getControllerTerm() != 0) {
+            session = new ControllerSession(host);
+        }
+        return session;
+    }
+}
