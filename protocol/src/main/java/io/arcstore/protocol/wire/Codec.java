@@ -1,0 +1,92 @@
+package io.arcstore.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+
+/**
+ * The binary codec of a record, an enum or a sealed interface of records, derived from its declaration. It is
+ * thread-safe.
+ *
+ * <p>A record is its components in order, without names. A component is a {@code long}, {@code int}, {@code boolean},
+ * {@code double} (or their boxes), {@code String}, {@code byte[]}, {@code List}, enum, record or sealed interface, and
+ * may be {@code @Nullable}. A sealed subtype or enum constant is tagged with a hash of its simple name: adding or
+ * reordering them keeps the format, renaming them does not. A type may contain itself only through a sealed interface.
+ *
+ * <p>Decoding throws only {@link MalformedMessageException}, allocates in proportion to the input, and returns
+ * unmodifiable lists and values that do not refer to the input.
+ */
+public final class Codec<T> {
+    private static final int INITIAL_SCRATCH_BYTES = 4 << 10;
+    private static final int MAX_RETAINED_SCRATCH_BYTES = 1 << 20;
+    private static final ThreadLocal<ByteBuf> SCRATCH =
+            ThreadLocal.withInitial(() -> Unpooled.buffer(INITIAL_SCRATCH_BYTES));
+
+    private final Class<T> type;
+    private final int maxElementCount;
+    private final LazyCodec root;
+
+    private Codec(Class<T> type, int maxElementCount) {
+        this.type = type;
+        this.maxElementCount = maxElementCount;
+        this.root = new LazyCodec(type);
+    }
+
+    /** Returns the codec of {@code type}. An unsupported component type is reported on first use. */
+    public static <T> Codec<T> of(Class<T> type) {
+        return new Codec<>(type, Integer.MAX_VALUE);
+    }
+
+    /** Returns a codec that refuses a value whose lists have more than {@code count} elements in total. */
+    public Codec<T> withMaxElementCount(int count) {
+        return new Codec<>(type, count);
+    }
+
+    public byte[] encode(T value) {
+        ByteBuf scratch = SCRATCH.get().clear();
+        write(value, scratch);
+        if (scratch.capacity() > MAX_RETAINED_SCRATCH_BYTES) {
+            SCRATCH.remove();
+        }
+        return ByteBufUtil.getBytes(scratch);
+    }
+
+    /** Decodes a value that fills {@code bytes}. */
+    public T decode(byte[] bytes) {
+        return readWhole(Unpooled.wrappedBuffer(bytes));
+    }
+
+    /** Appends {@code value} to {@code output}. */
+    public void write(T value, ByteBuf output) {
+        root.get().write(value, output);
+    }
+
+    /** Reads one value, and leaves the reader index after it. */
+    public T read(ByteBuf input) {
+        ValueCodec codec = root.get();
+        try {
+            return type.cast(Objects.requireNonNull(codec.read(new WireInput(input, maxElementCount))));
+        } catch (MalformedMessageException e) {
+            throw e;
+        } catch (IndexOutOfBoundsException e) {
+            throw new MalformedMessageException("truncated " + type.getSimpleName(), e);
+        } catch (RuntimeException e) {
+            throw new MalformedMessageException("invalid " + type.getSimpleName() + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads a value that fills the readable bytes of {@code input}. */
+    public T readWhole(ByteBuf input) {
+        T value = read(input);
+        if (input.isReadable()) {
+            throw new MalformedMessageException(input.readableBytes() + " bytes follow a " + type.getSimpleName());
+        }
+        return value;
+    }
+
+    /** Describes every reachable type on one line each, sorted. Equal descriptions mean equal formats. */
+    public String describeSchema() {
+        return new Schema(root.get()).toString();
+    }
+}

@@ -1,0 +1,72 @@
+package io.arcstore.protocol.wire;
+
+import io.arcstore.protocol.PeerFrame;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The connection protocol. A frame is a 4-byte big-endian length, then a body of that many bytes.
+ *
+ * <p>The side that connects sends a {@link Hello}, preceded in its body by {@link #MAGIC} and {@link #VERSION}, and may
+ * send further frames without waiting. The node answers with a {@link HelloReply}. After that, a client sends
+ * {@link RequestFrame}s and receives {@link ResponseFrame}s, and peers exchange {@link PeerFrame}s. A malformed or
+ * oversized frame closes the connection.
+ */
+public final class Frames {
+    /** "ARCS" in ASCII. */
+    public static final int MAGIC = 0x41524353;
+
+    public static final int VERSION = 1;
+    public static final int LENGTH_BYTES = Integer.BYTES;
+
+    public static final int MAX_HELLO_BYTES = 4 << 10;
+    public static final int MAX_REQUEST_BYTES = 20 << 20;
+    public static final int MAX_RESPONSE_BYTES = 64 << 20;
+    public static final int MAX_PEER_FRAME_BYTES = 64 << 20;
+    /** Bounds the heap that a request of many tiny elements takes. The topology of 1,000 nodes has about 130,000. */
+    public static final int MAX_REQUEST_ELEMENTS = 400_000;
+
+    public static final Codec<HelloReply> HELLO_REPLY = Codec.of(HelloReply.class);
+    public static final Codec<RequestFrame> REQUEST =
+            Codec.of(RequestFrame.class).withMaxElementCount(MAX_REQUEST_ELEMENTS);
+    public static final Codec<ResponseFrame> RESPONSE = Codec.of(ResponseFrame.class);
+    public static final Codec<PeerFrame> PEER = Codec.of(PeerFrame.class);
+    private static final Codec<Hello> HELLO = Codec.of(Hello.class);
+
+    private Frames() {}
+
+    /** Appends a whole frame to {@code output}. Its body is read with {@link Codec#readWhole}. */
+    public static <T> void writeFrame(Codec<T> codec, T value, ByteBuf output) {
+        int start = beginFrame(output);
+        codec.write(value, output);
+        endFrame(start, output);
+    }
+
+    /** Appends the first frame of a connection to {@code output}. */
+    public static void writeHello(Hello hello, ByteBuf output) {
+        int start = beginFrame(output);
+        HELLO.write(hello, output.writeInt(MAGIC).writeShort(VERSION));
+        endFrame(start, output);
+    }
+
+    /** Reads the body of the first frame of a connection. */
+    public static Hello readHello(ByteBuf body) {
+        if (body.readableBytes() < Integer.BYTES + Short.BYTES || body.readInt() != MAGIC) {
+            throw new MalformedMessageException("the first frame is not an Arcstore hello");
+        }
+        int version = body.readUnsignedShort();
+        if (version != VERSION) {
+            throw new MalformedMessageException("protocol version is " + version + "; this node supports " + VERSION);
+        }
+        return HELLO.readWhole(body);
+    }
+
+    private static int beginFrame(ByteBuf output) {
+        int start = output.writerIndex();
+        output.writeInt(0);
+        return start;
+    }
+
+    private static void endFrame(int start, ByteBuf output) {
+        output.setInt(start, output.writerIndex() - start - LENGTH_BYTES);
+    }
+}

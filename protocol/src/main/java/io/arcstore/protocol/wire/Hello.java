@@ -1,0 +1,27 @@
+package io.arcstore.protocol.wire;
+
+/** The first frame of a connection, from the side that opened it. {@code toString} omits the token. */
+public sealed interface Hello {
+    String token();
+
+    /** Opens a connection for {@link RequestFrame}s. */
+    record Client(String token) implements Hello {
+        @Override
+        public String toString() {
+            return "Hello.Client";
+        }
+    }
+
+    /**
+     * Opens a connection for peer frames in both directions.
+     *
+     * @param address the {@code host:port} at which the sender listens
+     * @param targetNodeId the node that the sender expects; any other node refuses
+     */
+    record Peer(String token, String nodeId, String address, String targetNodeId) implements Hello {
+        @Override
+        public String toString() {
+            return "Hello.Peer[" + nodeId + " at " + address + " to " + targetNodeId + "]";
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.arcstore.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+
+/** The state of decoding one value: the buffer, and the limits on recursion and list elements. */
+final class WireInput {
+    static final int MAX_SEALED_DEPTH = 32;
+
+    final ByteBuf buffer;
+    private final int maxElementCount;
+    private long elementCount;
+    private int sealedDepth;
+
+    WireInput(ByteBuf buffer, int maxElementCount) {
+        this.buffer = buffer;
+        this.maxElementCount = maxElementCount;
+    }
+
+    void countElements(int count) {
+        elementCount += count;
+        if (elementCount > maxElementCount) {
+            throw new MalformedMessageException("message has more than " + maxElementCount + " list elements");
+        }
+    }
+
+    void enterSealedValue() {
+        if (++sealedDepth > MAX_SEALED_DEPTH) {
+            throw new MalformedMessageException("message is nested deeper than " + MAX_SEALED_DEPTH + " levels");
+        }
+    }
+
+    void exitSealedValue() {
+        sealedDepth--;
+    }
+}
