@@ -1,0 +1,167 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Usage;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreOperation.DeleteDocument;
+import io.arcstore.node.port.StoreOperation.DeleteInterval;
+import io.arcstore.node.port.StoreOperation.DeleteMetadata;
+import io.arcstore.node.port.StoreOperation.PutDocument;
+import io.arcstore.node.port.StoreOperation.PutMetadata;
+import io.arcstore.node.port.StoreOperation.TrackUsage;
+import io.arcstore.node.port.StoreOperation.UntrackUsage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Translates one batch of store operations into a RocksDB batch and changes of usage. Each operation sees the earlier
+ * ones. Range tombstones are written first, and then the last change of each document, in key order.
+ */
+final class BatchTranslator {
+    /** An interval with more documents than this is deleted by a range tombstone. */
+    static final int MAX_POINT_DELETES_PER_INTERVAL = 1024;
+
+    private static final int ABSENT = -1;
+    private static final byte[] NO_BYTES = {};
+
+    private final RocksDatabase database;
+    private final ReadOptions readOptions;
+    private final UsageTable usage;
+    private final SpaceReclaimer reclaimer;
+    private final WriteBatch target;
+    private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
+    private final List<DeleteInterval> rangeDeletions = new ArrayList<>();
+
+    /** @param document null for a deletion */
+    private record Change(Position position, @Nullable StoredDocument document) {
+        int getByteCount() {
+            return document == null ? ABSENT : document.getByteCount();
+        }
+    }
+
+    /** @param readOptions read the state before the batch */
+    BatchTranslator(
+            RocksDatabase database,
+            ReadOptions readOptions,
+            UsageTable usage,
+            SpaceReclaimer reclaimer,
+            WriteBatch target) {
+        this.database = database;
+        this.readOptions = readOptions;
+        this.usage = usage;
+        this.reclaimer = reclaimer;
+        this.target = target;
+    }
+
+    void translateBatch(List<StoreOperation> batch) throws RocksDBException {
+        for (StoreOperation operation : batch) {
+            switch (operation) {
+                case PutDocument(long arcId, int lane, StoredDocument document) ->
+                    changeDocument(arcId, lane, new Change(document.position(), document));
+                case DeleteDocument(long arcId, int lane, Position position) ->
+                    changeDocument(arcId, lane, new Change(position, null));
+                case DeleteInterval deletion -> deleteInterval(deletion);
+                case PutMetadata(byte[] key, byte[] value) ->
+                    target.put(database.metadata(), encodeMetadataKey(key), value);
+                case DeleteMetadata(byte[] key) -> target.delete(database.metadata(), encodeMetadataKey(key));
+                case TrackUsage tracking -> usage.trackArc(tracking);
+                case UntrackUsage(long arcId) -> usage.untrackArc(arcId);
+            }
+        }
+        for (Map.Entry<byte[], Change> entry : changes.entrySet()) {
+            StoredDocument document = entry.getValue().document();
+            if (document == null) {
+                target.delete(entry.getKey());
+                reclaimer.recordPointDeletion(entry.getValue().position());
+            } else {
+                target.put(entry.getKey(), RecordCodec.encodeDocument(document));
+            }
+        }
+        usage.writeChanges(target);
+    }
+
+    private void changeDocument(long arcId, int lane, Change change) throws RocksDBException {
+        byte[] key = RecordCodec.encodeKey(lane, change.position());
+        Change previous = changes.put(key, change);
+        if (usage.isTracked(arcId)) {
+            int oldByteCount = previous == null ? readByteCount(lane, change.position(), key) : previous.getByteCount();
+            recordUsage(arcId, lane, change, oldByteCount);
+        }
+    }
+
+    private void recordUsage(long arcId, int lane, Change change, int oldByteCount) {
+        int newByteCount = change.getByteCount();
+        int addedDocumentCount = (newByteCount == ABSENT ? 0 : 1) - (oldByteCount == ABSENT ? 0 : 1);
+        int addedByteCount = Math.max(newByteCount, 0) - Math.max(oldByteCount, 0);
+        usage.recordChange(arcId, lane, change.position(), new Usage(addedDocumentCount, addedByteCount));
+    }
+
+    /** Returns the size of a document that is not in {@link #changes}. Filters answer for most new documents. */
+    private int readByteCount(int lane, Position position, byte[] key) throws RocksDBException {
+        int valueLength =
+                isRangeDeleted(lane, position) ? ABSENT : database.rocks().get(readOptions, key, NO_BYTES);
+        return valueLength < 0 ? ABSENT : RecordCodec.getByteCount(position, valueLength);
+    }
+
+    private boolean isRangeDeleted(int lane, Position position) {
+        for (DeleteInterval deletion : rangeDeletions) {
+            if (deletion.lane() == lane && deletion.interval().contains(position)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void deleteInterval(DeleteInterval deletion) throws RocksDBException {
+        int lane = deletion.lane();
+        Interval interval = deletion.interval();
+        if (interval.isEmpty()) {
+            return;
+        }
+        byte[] startKey = RecordCodec.encodeKey(lane, interval.start());
+        byte[] endKey = RecordCodec.encodeKey(lane, interval.end());
+        Map<byte[], Change> enclosedChanges = changes.subMap(startKey, endKey);
+        Map<Position, Integer> byteCounts = readByteCounts(lane, interval);
+        if (byteCounts.size() > MAX_POINT_DELETES_PER_INTERVAL) {
+            enclosedChanges.clear();
+            target.deleteRange(startKey, endKey);
+            rangeDeletions.add(deletion);
+            usage.recordRangeDeletion(deletion.arcId(), lane, interval);
+            reclaimer.recordRangeDeletion(startKey, endKey);
+            return;
+        }
+        byteCounts.keySet().removeIf(position -> isRangeDeleted(lane, position));
+        enclosedChanges.values().forEach(change -> byteCounts.put(change.position(), change.getByteCount()));
+        byteCounts.forEach((position, byteCount) -> {
+            Change change = new Change(position, null);
+            changes.put(RecordCodec.encodeKey(lane, position), change);
+            recordUsage(deletion.arcId(), lane, change, byteCount);
+        });
+    }
+
+    /** Returns the sizes of the documents before this batch, and stops after too many for point deletes. */
+    private Map<Position, Integer> readByteCounts(int lane, Interval interval) {
+        Map<Position, Integer> byteCounts = new TreeMap<>();
+        try (RocksCursor cursor = new RocksCursor(database.rocks(), readOptions, lane, interval, false)) {
+            Position position;
+            while (byteCounts.size() <= MAX_POINT_DELETES_PER_INTERVAL && (position = cursor.advance()) != null) {
+                byteCounts.put(position, cursor.getByteCount());
+            }
+        }
+        return byteCounts;
+    }
+
+    private static byte[] encodeMetadataKey(byte[] key) {
+        return RecordCodec.encodeKey(RecordCodec.NODE_METADATA_PREFIX, key);
+    }
+}

@@ -1,0 +1,51 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The keys and values in RocksDB, described in docs/formats.md. Each key is one prefix byte and a suffix. */
+final class RecordCodec {
+    /** The length of the lane and the root hash, which all documents of a root share. */
+    static final int ROOT_PREFIX_BYTES = 1 + Position.HASH_BYTES;
+
+    static final int NODE_METADATA_PREFIX = 0;
+    static final int USAGE_PREFIX = 1;
+
+    private static final int VERSION_BYTES = Long.BYTES;
+
+    private RecordCodec() {}
+
+    static byte[] encodeKey(int prefix, byte[] suffix) {
+        byte[] key = new byte[1 + suffix.length];
+        key[0] = (byte) prefix;
+        System.arraycopy(suffix, 0, key, 1, suffix.length);
+        return key;
+    }
+
+    static byte[] encodeKey(int lane, Position position) {
+        return encodeKey(lane, position.bytes());
+    }
+
+    static byte[] decodeKeySuffix(byte[] key) {
+        return Arrays.copyOfRange(key, 1, key.length);
+    }
+
+    static byte[] encodeDocument(StoredDocument document) {
+        return ByteBuffer.allocate(VERSION_BYTES + document.json().length)
+                .putLong(document.version())
+                .put(document.json())
+                .array();
+    }
+
+    static StoredDocument decodeDocument(Position position, byte[] value, int valueLength) {
+        return new StoredDocument(
+                position, ByteBuffer.wrap(value).getLong(), Arrays.copyOfRange(value, VERSION_BYTES, valueLength));
+    }
+
+    /** Returns {@link StoredDocument#getByteCount} from the length of the encoded document. */
+    static int getByteCount(Position position, int valueLength) {
+        return position.bytes().length + valueLength - VERSION_BYTES;
+    }
+}

@@ -1,0 +1,255 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.Usage;
+import io.arcstore.node.port.DocumentStore;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreSnapshot;
+import io.arcstore.node.port.StoreView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * The documents and metadata of a node, in one RocksDB. No method but {@link #loadMetadata} and {@link #close} enters
+ * RocksDB on the calling thread, so a write stall or a slow disk only delays callbacks.
+ *
+ * <p>One writer thread orders writes, snapshots and flushes, and publishes a snapshot after each batch for the readers
+ * to share. Snapshot reads and usage measurements run on one more thread, so they never occupy a reader. A read task
+ * that throws is a fatal error.
+ */
+public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
+    /** Cold reads wait for the disk, so there are more readers than cores. Idle threads exit. */
+    private static final int READER_THREAD_COUNT = 8;
+    /** A measurement yields to snapshot reads after this many documents. */
+    private static final int MEASUREMENT_STEP_DOCUMENTS = 4096;
+
+    private final RocksDatabase database;
+    private final CallbackDispatcher dispatcher;
+    private final UsageTable usage;
+    private final SpaceReclaimer reclaimer;
+    private final WorkerPool writer;
+    private final WorkerPool readers;
+    private final WorkerPool bulkReader;
+    private final WorkerPool flusher;
+    private final boolean hasStoredBatches;
+    /** Reused, so that its native buffer is allocated once. */
+    private final WriteBatch writeBatch = new WriteBatch();
+
+    private volatile SharedSnapshot latestSnapshot;
+
+    private RocksDocumentStore(RocksDatabase database, CallbackDispatcher dispatcher) {
+        this.database = database;
+        this.dispatcher = dispatcher;
+        usage = new UsageTable(database);
+        reclaimer = new SpaceReclaimer(database, dispatcher);
+        writer = new WorkerPool("arcstore-store-writer", 1, dispatcher);
+        readers = new WorkerPool("arcstore-reader", READER_THREAD_COUNT, dispatcher);
+        bulkReader = new WorkerPool("arcstore-bulk-reader", 1, dispatcher);
+        flusher = new WorkerPool("arcstore-flusher", 1, dispatcher);
+        hasStoredBatches = database.rocks().getLatestSequenceNumber() > 0;
+        latestSnapshot = new SharedSnapshot(database.rocks(), true);
+    }
+
+    static RocksDocumentStore open(
+            Path directory,
+            boolean isCreationAllowed,
+            long memoryBudgetBytes,
+            Executor eventLoop,
+            Consumer<Throwable> onFatalError)
+            throws IOException {
+        RocksDatabase database = RocksDatabase.open(directory, isCreationAllowed, memoryBudgetBytes);
+        try {
+            RocksDocumentStore store =
+                    new RocksDocumentStore(database, new CallbackDispatcher(eventLoop, onFatalError));
+            store.resumeMeasurements();
+            return store;
+        } catch (RuntimeException exception) {
+            database.close();
+            throw exception;
+        }
+    }
+
+    /** Returns whether the store held any batch when it was opened. */
+    boolean hasStoredBatches() {
+        return hasStoredBatches;
+    }
+
+    @Override
+    public void loadMetadata(BiConsumer<byte[], byte[]> consumer) {
+        database.scanMetadata(RecordCodec.NODE_METADATA_PREFIX, consumer);
+    }
+
+    @Override
+    public void write(List<StoreOperation> batch, Runnable onWritten) {
+        List<StoreOperation> operations = List.copyOf(batch);
+        writer.submitTask(() -> {
+            applyBatch(operations);
+            dispatcher.dispatchCallback(onWritten);
+        });
+    }
+
+    @Override
+    public void flush(Runnable onDurable) {
+        writer.submitTask(() -> flusher.submitTask(() -> {
+            database.flushMemtables(true);
+            dispatcher.dispatchCallback(onDurable);
+        }));
+    }
+
+    @Override
+    public <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
+        readers.submitTask(() -> {
+            SharedSnapshot snapshot = latestSnapshot;
+            while (!snapshot.tryRetain()) {
+                snapshot = latestSnapshot;
+            }
+            try {
+                runRead(snapshot, task, callback);
+            } finally {
+                snapshot.release();
+            }
+        });
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot() {
+        BulkSnapshot snapshot = new BulkSnapshot();
+        writer.submitTask(snapshot::captureState);
+        return snapshot;
+    }
+
+    @Override
+    public Usage getUsage(long arcId) {
+        UsageCounter counter = usage.findPublished(arcId);
+        return counter == null
+                ? Usage.ZERO
+                : new Usage(
+                        Math.max(0, counter.usage().documentCount()),
+                        Math.max(0, counter.usage().byteCount()));
+    }
+
+    @Override
+    public boolean isUsageExact(long arcId) {
+        UsageCounter counter = usage.findPublished(arcId);
+        return counter == null || counter.isExact();
+    }
+
+    /** Stops every thread. Batches that were not flushed may be lost, as in a crash: the log still has them. */
+    @Override
+    public void close() {
+        dispatcher.stop();
+        if (writeBatch.isOwningHandle()) {
+            writer.close();
+            readers.close();
+            bulkReader.close();
+            flusher.close();
+            reclaimer.close();
+            latestSnapshot.release();
+            writeBatch.close();
+            database.close();
+        }
+    }
+
+    private <T> void runRead(SharedSnapshot snapshot, Function<StoreView, T> task, Consumer<T> callback) {
+        try (RocksView view = new RocksView(snapshot)) {
+            T result = task.apply(view);
+            dispatcher.dispatchCallback(() -> callback.accept(result));
+        }
+    }
+
+    private void applyBatch(List<StoreOperation> operations) throws RocksDBException {
+        SharedSnapshot previous = latestSnapshot;
+        new BatchTranslator(database, previous.getReadOptions(), usage, reclaimer, writeBatch)
+                .translateBatch(operations);
+        database.writeBatch(writeBatch);
+        writeBatch.clear();
+        latestSnapshot = new SharedSnapshot(database.rocks(), true);
+        previous.release();
+        usage.publishChanges(this::startMeasurement);
+        reclaimer.startReclamation();
+    }
+
+    /** Publishes the stored counters first, because a finished measurement passes the table to the writer thread. */
+    private void resumeMeasurements() {
+        List<Runnable> starts = new ArrayList<>();
+        usage.publishChanges((arcId, counter) -> starts.add(() -> startMeasurement(arcId, counter)));
+        starts.forEach(Runnable::run);
+    }
+
+    /** Counts an arc in a snapshot of the state that {@code counter} describes. Later changes are counted as usual. */
+    private void startMeasurement(long arcId, UsageCounter counter) {
+        SharedSnapshot snapshot = new SharedSnapshot(database.rocks(), false);
+        bulkReader.submitTask(() -> continueMeasurement(arcId, counter, snapshot, counter.interval(), Usage.ZERO));
+    }
+
+    private void continueMeasurement(
+            long arcId, UsageCounter counter, SharedSnapshot snapshot, Interval remaining, Usage measured) {
+        UsageCounter current = usage.findPublished(arcId);
+        if (current == null || current.measurementId() != counter.measurementId()) {
+            snapshot.release();
+            return;
+        }
+        long documentCount = 0;
+        long byteCount = 0;
+        Position next;
+        try (RocksView view = new RocksView(snapshot)) {
+            RocksCursor cursor = view.openCursor(counter.lane(), remaining, false);
+            while ((next = cursor.advance()) != null && documentCount < MEASUREMENT_STEP_DOCUMENTS) {
+                documentCount++;
+                byteCount += cursor.getByteCount();
+            }
+        }
+        Usage total = measured.add(new Usage(documentCount, byteCount));
+        if (next != null) {
+            Interval rest = new Interval(next, remaining.end());
+            bulkReader.submitTask(() -> continueMeasurement(arcId, counter, snapshot, rest, total));
+            return;
+        }
+        snapshot.release();
+        writer.submitTask(() -> {
+            usage.recordMeasurement(arcId, counter, total);
+            applyBatch(List.of());
+        });
+    }
+
+    /** Each step passes through the writer and then the bulk reader, so capture, reads and release keep their order. */
+    private final class BulkSnapshot implements StoreSnapshot {
+        private @Nullable SharedSnapshot snapshot;
+        private boolean isClosed;
+
+        private void captureState() {
+            snapshot = new SharedSnapshot(database.rocks(), false);
+        }
+
+        @Override
+        public <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
+            if (isClosed) {
+                throw new IllegalStateException("read was called on a closed snapshot");
+            }
+            submitStep(captured -> runRead(captured, task, callback));
+        }
+
+        @Override
+        public void close() {
+            if (!isClosed) {
+                isClosed = true;
+                submitStep(SharedSnapshot::release);
+            }
+        }
+
+        private void submitStep(Consumer<SharedSnapshot> step) {
+            writer.submitTask(() -> bulkReader.submitTask(() -> step.accept(Objects.requireNonNull(snapshot))));
+        }
+    }
+}

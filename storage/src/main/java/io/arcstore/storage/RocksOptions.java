@@ -1,0 +1,129 @@
+package io.arcstore.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The tuning of RocksDB, measured in journal/storage-documents.md. It owns the native objects that it creates. Memtables,
+ * indexes and filters are all charged to one block cache, whose capacity is the memory budget.
+ */
+final class RocksOptions implements AutoCloseable {
+    static final long MIN_MEMORY_BUDGET_BYTES = 16 << 20;
+
+    private static final long MAX_MEMTABLE_BYTES = 128 << 20;
+    private static final long MIN_CACHE_SHARD_BYTES = 16 << 20;
+    private static final int MAX_CACHE_SHARD_BITS = 5;
+    private static final int BLOCK_BYTES = 16 << 10;
+    private static final int FILTER_BITS_PER_KEY = 10;
+    /** Every read examines the range tombstones of the memtable. */
+    private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 64;
+    /** A file is compacted if half of this many adjacent entries are tombstones. */
+    private static final int TOMBSTONE_WINDOW_ENTRIES = 4096;
+
+    private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
+    private final long memoryBudgetBytes;
+    private final long memtableBytes;
+    private final Cache blockCache;
+
+    RocksOptions(long memoryBudgetBytes) {
+        if (memoryBudgetBytes < MIN_MEMORY_BUDGET_BYTES) {
+            throw new IllegalArgumentException(
+                    "memoryBudgetBytes is " + memoryBudgetBytes + "; expected at least " + MIN_MEMORY_BUDGET_BYTES);
+        }
+        this.memoryBudgetBytes = memoryBudgetBytes;
+        memtableBytes = Math.min(memoryBudgetBytes / 4, MAX_MEMTABLE_BYTES);
+        int shardBits = Long.numberOfTrailingZeros(Long.highestOneBit(memoryBudgetBytes / MIN_CACHE_SHARD_BYTES));
+        blockCache = new LRUCache(memoryBudgetBytes, Math.min(shardBits, MAX_CACHE_SHARD_BITS), false, 0.5);
+        nativeObjects.add(blockCache);
+    }
+
+    DBOptions createDatabaseOptions(boolean isCreationAllowed) {
+        return registerObject(new DBOptions())
+                .setCreateIfMissing(isCreationAllowed)
+                .setCreateMissingColumnFamilies(isCreationAllowed)
+                .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setWriteBufferManager(registerObject(new WriteBufferManager(3 * memtableBytes, blockCache)))
+                .setAllowConcurrentMemtableWrite(false)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setMaxBackgroundJobs(4)
+                .setMaxFileOpeningThreads(2)
+                // Spreads the writeback of a new file, which would otherwise delay the syncs of the log.
+                .setBytesPerSync(1 << 20)
+                // Preallocation would take tens of megabytes per node for files that stay empty.
+                .setAllowFAllocate(false)
+                .setMaxManifestFileSize(16 << 20)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(4 << 20)
+                .setKeepLogFileNum(2);
+    }
+
+    ColumnFamilyOptions createDocumentOptions() {
+        BlockBasedTableConfig table = createTableConfig()
+                .setFilterPolicy(registerObject(new BloomFilter(FILTER_BITS_PER_KEY)))
+                .setWholeKeyFiltering(true)
+                // A reverse step decodes from the previous restart point, and keys are small beside documents.
+                .setBlockRestartInterval(4)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        // Only Options, not ColumnFamilyOptions, has a setter for the collector.
+        Options collectorOptions = registerObject(new Options());
+        collectorOptions.setTablePropertiesCollectorFactory(
+                List.of(registerObject(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                        TOMBSTONE_WINDOW_ENTRIES, TOMBSTONE_WINDOW_ENTRIES / 2, 0))));
+        return registerObject(new ColumnFamilyOptions(collectorOptions))
+                .setTableFormatConfig(table)
+                .useFixedLengthPrefixExtractor(RecordCodec.ROOT_PREFIX_BYTES)
+                .setMemtablePrefixBloomSizeRatio(0.01)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
+                .setWriteBufferSize(memtableBytes)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
+                .setMaxBytesForLevelBase(Math.max(4 * memtableBytes, 256 << 20));
+    }
+
+    /** Metadata is rewritten often and read only at a start, so it has no filters and stays out of document files. */
+    ColumnFamilyOptions createMetadataOptions() {
+        return registerObject(new ColumnFamilyOptions())
+                .setTableFormatConfig(createTableConfig())
+                .setWriteBufferSize(memtableBytes / 2)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION);
+    }
+
+    WriteOptions createWriteOptions() {
+        return registerObject(new WriteOptions()).setDisableWAL(true);
+    }
+
+    @Override
+    public void close() {
+        nativeObjects.reversed().forEach(AbstractNativeReference::close);
+    }
+
+    private BlockBasedTableConfig createTableConfig() {
+        return new BlockBasedTableConfig()
+                .setBlockCache(blockCache)
+                .setBlockSize(BLOCK_BYTES)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true);
+    }
+
+    private <T extends AbstractNativeReference> T registerObject(T nativeObject) {
+        nativeObjects.add(nativeObject);
+        return nativeObject;
+    }
+}

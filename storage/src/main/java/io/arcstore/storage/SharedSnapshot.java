@@ -1,0 +1,42 @@
+package io.arcstore.storage;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.Snapshot;
+
+/** A reference-counted RocksDB snapshot. Reads share one, because taking one locks the mutex of the database. */
+final class SharedSnapshot {
+    private final RocksDB rocks;
+    private final Snapshot snapshot;
+    private final ReadOptions readOptions;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    /** Takes a snapshot with one reference. */
+    SharedSnapshot(RocksDB rocks, boolean isCacheFilled) {
+        this.rocks = rocks;
+        snapshot = rocks.getSnapshot();
+        readOptions = new ReadOptions().setSnapshot(snapshot).setFillCache(isCacheFilled);
+    }
+
+    RocksDB getRocks() {
+        return rocks;
+    }
+
+    /** Returns the options that read this snapshot. Nobody modifies them. */
+    ReadOptions getReadOptions() {
+        return readOptions;
+    }
+
+    /** Adds a reference, unless the last one has been released. */
+    boolean tryRetain() {
+        return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    void release() {
+        if (referenceCount.decrementAndGet() == 0) {
+            readOptions.close();
+            rocks.releaseSnapshot(snapshot);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.Usage;
+import io.arcstore.node.port.StoreOperation.TrackUsage;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * The usage counters of a store. The writer thread changes them, stores the changes in the same RocksDB batch as the
+ * documents, and then publishes them to other threads.
+ */
+final class UsageTable {
+    private final RocksDatabase database;
+    private final Map<Long, UsageCounter> counters = new HashMap<>();
+    private final Set<Long> changedArcIds = new HashSet<>();
+    private final Map<Long, UsageCounter> publishedCounters = new ConcurrentHashMap<>();
+    private long lastMeasurementId;
+    private long lastPublishedMeasurementId;
+
+    /** Loads the stored counters as changes, so that the first publication restarts unfinished measurements. */
+    UsageTable(RocksDatabase database) {
+        this.database = database;
+        database.scanMetadata(
+                RecordCodec.USAGE_PREFIX,
+                (key, value) -> putCounter(
+                        ByteBuffer.wrap(key).getLong(), UsageCounter.decodeValue(value, ++lastMeasurementId)));
+    }
+
+    /** Returns the counter as of the last written batch. Any thread may call it. */
+    @Nullable
+    UsageCounter findPublished(long arcId) {
+        return publishedCounters.get(arcId);
+    }
+
+    boolean isTracked(long arcId) {
+        return counters.containsKey(arcId);
+    }
+
+    void trackArc(TrackUsage operation) {
+        putCounter(
+                operation.arcId(),
+                new UsageCounter(operation.lane(), operation.interval(), operation.estimate(), ++lastMeasurementId));
+    }
+
+    void untrackArc(long arcId) {
+        counters.remove(arcId);
+        changedArcIds.add(arcId);
+    }
+
+    void recordChange(long arcId, int lane, Position position, Usage change) {
+        UsageCounter counter = counters.get(arcId);
+        if (counter != null && counter.covers(lane, position)) {
+            putCounter(arcId, counter.withUsage(counter.usage().add(change), counter.measurementId()));
+        }
+    }
+
+    /** Records the deletion of an unknown number of documents. */
+    void recordRangeDeletion(long arcId, int lane, Interval interval) {
+        UsageCounter counter = counters.get(arcId);
+        if (counter != null && counter.lane() == lane && interval.overlaps(counter.interval())) {
+            putCounter(
+                    arcId,
+                    interval.encloses(counter.interval())
+                            ? counter.withUsage(Usage.ZERO, 0)
+                            : counter.withUsage(counter.usage(), ++lastMeasurementId));
+        }
+    }
+
+    /** Corrects a counter by the error that {@code initial} had, unless a later measurement has superseded this one. */
+    void recordMeasurement(long arcId, UsageCounter initial, Usage measured) {
+        UsageCounter counter = counters.get(arcId);
+        if (counter != null && counter.measurementId() == initial.measurementId()) {
+            Usage correction = new Usage(
+                    measured.documentCount() - initial.usage().documentCount(),
+                    measured.byteCount() - initial.usage().byteCount());
+            putCounter(arcId, counter.withUsage(counter.usage().add(correction), 0));
+        }
+    }
+
+    void writeChanges(WriteBatch batch) throws RocksDBException {
+        for (long arcId : changedArcIds) {
+            UsageCounter counter = counters.get(arcId);
+            if (counter == null) {
+                batch.delete(database.metadata(), UsageCounter.encodeKey(arcId));
+            } else {
+                batch.put(database.metadata(), UsageCounter.encodeKey(arcId), counter.encodeValue());
+            }
+        }
+    }
+
+    /** Publishes the changes, and passes each counter that needs a new measurement to {@code measurementStarter}. */
+    void publishChanges(BiConsumer<Long, UsageCounter> measurementStarter) {
+        for (long arcId : changedArcIds) {
+            UsageCounter counter = publishedCounters.compute(arcId, (_, _) -> counters.get(arcId));
+            if (counter != null && counter.measurementId() > lastPublishedMeasurementId) {
+                measurementStarter.accept(arcId, counter);
+            }
+        }
+        changedArcIds.clear();
+        lastPublishedMeasurementId = lastMeasurementId;
+    }
+
+    private void putCounter(long arcId, UsageCounter counter) {
+        counters.put(arcId, counter);
+        changedArcIds.add(arcId);
+    }
+}
