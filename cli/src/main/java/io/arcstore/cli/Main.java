@@ -1,19 +1,60 @@
 package io.arcstore.cli;
 
+import io.arcstore.bench.BenchCommand;
+import java.io.PrintWriter;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Entry point of the {@code arcstore} command. Exits with 0 on success, 1 on failure and 2 on a usage error. */
-@Command(name = "arcstore", description = "A distributed JSON document store.", mixinStandardHelpOptions = true)
-public final class Main implements Runnable {
+@Command(
+        name = "arcstore",
+        description = "A distributed JSON document store.",
+        synopsisSubcommandLabel = "COMMAND",
+        mixinStandardHelpOptions = true)
+public final class Main {
+    /** The top-level commands, in the order of the help text. */
+    private static final List<Class<?>> COMMANDS = List.of(BenchCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Main()).execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    @Override
-    public void run() {
-        CommandLine.usage(this, System.out);
+    /** Returns a parser for {@code arguments}. Registers only the command they name, since each one costs startup time. */
+    static CommandLine createCommandLine(String... arguments) {
+        CommandLine commandLine = new CommandLine(new Main());
+        commandLine
+                .getCommandSpec()
+                .version("arcstore " + Main.class.getPackage().getImplementationVersion());
+        List<Class<?>> namedCommands = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        (namedCommands.isEmpty() ? COMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+        return commandLine
+                .setExpandAtFiles(false) // A coordinate can start with '@'.
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(100)
+                .setParameterExceptionHandler(Main::reportUsageError)
+                .setExecutionExceptionHandler(Failures::reportFailure);
+    }
+
+    private static int reportUsageError(ParameterException failure, String[] arguments) {
+        CommandLine commandLine = failure.getCommandLine();
+        CommandSpec command = commandLine.getCommandSpec();
+        PrintWriter errorOutput = commandLine.getErr();
+        errorOutput.println("arcstore: " + failure.getMessage());
+        if (!UnmatchedArgumentException.printSuggestions(failure, errorOutput)
+                && !command.subcommands().isEmpty()) {
+            commandLine.usage(errorOutput);
+        } else {
+            errorOutput.println("Run '" + command.qualifiedName() + " --help' for usage.");
+        }
+        return CommandLine.ExitCode.USAGE;
     }
 }

@@ -1,0 +1,151 @@
+package io.arcstore.client.options;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.json.JsonReader;
+import io.arcstore.model.json.JsonWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of {@code cluster.json}, which describes a local cluster. A process id is 0 if no process was started.
+ *
+ * @param gateway the base URL of the HTTP gateway
+ */
+public record ClusterFile(String gateway, long gatewayPid, String token, List<String> seeds, List<Node> nodes) {
+    public static final String FILE_NAME = "cluster.json";
+
+    /** The cluster directory of commands that have no {@code --directory}, relative to the working directory. */
+    public static final Path DEFAULT_DIRECTORY = Path.of(".arcstore");
+
+    private static final int FORMAT_VERSION = 1;
+
+    /** One node process. */
+    public record Node(String id, long pid, String address, String dataDirectory, String zone) {}
+
+    public ClusterFile {
+        seeds = List.copyOf(seeds);
+        nodes = List.copyOf(nodes);
+    }
+
+    public static boolean exists(Path directory) {
+        return Files.exists(directory.resolve(FILE_NAME));
+    }
+
+    public static ClusterFile load(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        if (!exists(directory)) {
+            throw new IOException("found no cluster in " + directory.toAbsolutePath() + ": " + FILE_NAME
+                    + " does not exist; run 'arcstore cluster start', or pass --directory or --seeds");
+        }
+        return JsonReader.parse(
+                Files.readAllBytes(file), ErrorCode.INVALID_REQUEST, file.toString(), ClusterFile::readCluster);
+    }
+
+    /** Replaces the file atomically. Only its owner can read it at any time, because it holds the token. */
+    public void save(Path directory) throws IOException {
+        Path temporaryFile = Files.createTempFile(
+                directory,
+                FILE_NAME,
+                ".tmp",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        try {
+            Files.write(temporaryFile, toJson(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    /** Omits the token. */
+    @Override
+    public String toString() {
+        return "ClusterFile[gateway=" + gateway + ", nodes=" + nodes + "]";
+    }
+
+    private byte[] toJson() {
+        return JsonWriter.toBytes(writer -> writer.addLong("format_version", FORMAT_VERSION)
+                .addString("gateway", gateway)
+                .addLong("gateway_pid", gatewayPid)
+                .addString("token", token)
+                .addStrings("seeds", seeds)
+                .addObjects(
+                        "nodes",
+                        nodes,
+                        node -> writer.addString("id", node.id())
+                                .addLong("pid", node.pid())
+                                .addString("address", node.address())
+                                .addString("data_directory", node.dataDirectory())
+                                .addString("zone", node.zone())));
+    }
+
+    private static ClusterFile readCluster(JsonReader reader) {
+        var fields = new Object() {
+            @Nullable
+            String gateway;
+
+            @Nullable
+            String token;
+
+            @Nullable
+            List<String> seeds;
+
+            List<Node> nodes = List.of();
+            long gatewayPid;
+        };
+        reader.readObject(name -> {
+            switch (name) {
+                case "format_version" -> reader.readLong(1, FORMAT_VERSION);
+                case "gateway" -> fields.gateway = reader.readString();
+                case "gateway_pid" -> fields.gatewayPid = reader.readLong(0, Long.MAX_VALUE);
+                case "token" -> fields.token = reader.readString();
+                case "seeds" -> fields.seeds = reader.readArray(Integer.MAX_VALUE, reader::readString);
+                case "nodes" -> fields.nodes = reader.readArray(Integer.MAX_VALUE, () -> readNode(reader));
+                default -> reader.skipDocument();
+            }
+        });
+        return new ClusterFile(
+                reader.requireField(fields.gateway, "gateway"),
+                fields.gatewayPid,
+                reader.requireField(fields.token, "token"),
+                reader.requireField(fields.seeds, "seeds"),
+                fields.nodes);
+    }
+
+    private static Node readNode(JsonReader reader) {
+        var fields = new Object() {
+            @Nullable
+            String id;
+
+            @Nullable
+            String address;
+
+            @Nullable
+            String dataDirectory;
+
+            String zone = "";
+            long pid;
+        };
+        reader.readObject(name -> {
+            switch (name) {
+                case "id" -> fields.id = reader.readString();
+                case "pid" -> fields.pid = reader.readLong(0, Long.MAX_VALUE);
+                case "address" -> fields.address = reader.readString();
+                case "data_directory" -> fields.dataDirectory = reader.readString();
+                case "zone" -> fields.zone = reader.readString();
+                default -> reader.skipDocument();
+            }
+        });
+        return new Node(
+                reader.requireField(fields.id, "id"),
+                fields.pid,
+                reader.requireField(fields.address, "address"),
+                reader.requireField(fields.dataDirectory, "data_directory"),
+                fields.zone);
+    }
+}

@@ -1,0 +1,101 @@
+package io.arcstore.model.json;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.json.JsonFactory;
+
+/** Writes one compact JSON object in UTF-8, and embeds documents with their exact bytes. */
+public final class JsonWriter {
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
+            .build();
+
+    private final OutputStream output;
+    private final JsonGenerator generator;
+
+    private JsonWriter(OutputStream output, JsonGenerator generator) {
+        this.output = output;
+        this.generator = generator;
+    }
+
+    /** Writes the object whose fields {@code fields} adds. Neither flushes nor closes {@code output}. */
+    public static void writeObject(OutputStream output, Consumer<JsonWriter> fields) {
+        try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+            new JsonWriter(output, generator).writeFields(fields);
+        }
+    }
+
+    /** Returns the object whose fields {@code fields} adds. */
+    public static byte[] toBytes(Consumer<JsonWriter> fields) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        writeObject(output, fields);
+        return output.toByteArray();
+    }
+
+    public JsonWriter addString(String name, @Nullable String value) {
+        generator.writeStringProperty(name, value);
+        return this;
+    }
+
+    public JsonWriter addLong(String name, long value) {
+        generator.writeNumberProperty(name, value);
+        return this;
+    }
+
+    public JsonWriter addDouble(String name, double value) {
+        generator.writeNumberProperty(name, value);
+        return this;
+    }
+
+    public JsonWriter addBoolean(String name, boolean value) {
+        generator.writeBooleanProperty(name, value);
+        return this;
+    }
+
+    /** Adds a field whose value is {@code json}, which must be a valid document. */
+    public JsonWriter addDocument(String name, byte[] json) {
+        generator.writeName(name).writeRawValue("").flush();
+        try {
+            output.write(json);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return this;
+    }
+
+    public JsonWriter addObject(String name, Consumer<JsonWriter> fields) {
+        generator.writeName(name);
+        writeFields(fields);
+        return this;
+    }
+
+    public JsonWriter addStrings(String name, Iterable<String> values) {
+        generator.writeArrayPropertyStart(name);
+        values.forEach(generator::writeString);
+        generator.writeEndArray();
+        return this;
+    }
+
+    /** Adds an array with one object per element, whose fields {@code fields} adds to this writer. */
+    public <T> JsonWriter addObjects(String name, Iterable<T> elements, Consumer<T> fields) {
+        generator.writeArrayPropertyStart(name);
+        for (T element : elements) {
+            writeFields(writer -> fields.accept(element));
+        }
+        generator.writeEndArray();
+        return this;
+    }
+
+    private void writeFields(Consumer<JsonWriter> fields) {
+        generator.writeStartObject();
+        fields.accept(this);
+        generator.writeEndObject();
+    }
+}
