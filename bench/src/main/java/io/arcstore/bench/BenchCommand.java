@@ -1,10 +1,14 @@
 package io.arcstore.bench;
 
+import io.arcstore.bench.driver.ArcstoreDriver;
 import io.arcstore.bench.driver.Driver;
 import io.arcstore.bench.driver.MongodbDriver;
 import io.arcstore.bench.driver.MongodbDriver.ReadGuarantee;
 import io.arcstore.bench.driver.Peer;
 import io.arcstore.bench.driver.PostgresqlDriver;
+import io.arcstore.bench.driver.ProcessCpu;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.ArcstoreException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -18,6 +22,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import tools.jackson.core.JacksonException;
 
 /** {@code arcstore bench}. Exits with 1 if an answer was wrong or the run failed; request errors are only reported. */
 @Command(
@@ -32,11 +37,13 @@ public final class BenchCommand implements Callable<Integer> {
     private CommandSpec spec;
 
     @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
     private BenchSettings settings = new BenchSettings();
 
     @Option(
             names = "--peer",
-            required = true,
             paramLabel = "DIRECTORY",
             description = "Measure the database that scripts/peers started in DIRECTORY instead of Arcstore.")
     private @Nullable Path peerDirectory;
@@ -44,12 +51,14 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--read-concern", paramLabel = "LEVEL", description = "For MongoDB: linearizable or majority.")
     private String readConcern = "linearizable";
 
+    @Option(
+            names = "--io-threads",
+            paramLabel = "N",
+            description = "The Arcstore client's I/O threads, which also check the answers.")
+    private int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
+
     @Option(names = "--json", description = "Print the result as JSON.")
     private boolean printsJson;
-
-    public static void main(String[] arguments) {
-        System.exit(new CommandLine(new BenchCommand()).execute(arguments));
-    }
 
     @Override
     public Integer call() throws InterruptedException {
@@ -57,20 +66,38 @@ public final class BenchCommand implements Callable<Integer> {
         ReadGuarantee guarantee;
         try {
             settings.validate();
+            BenchSettings.requireRange("--io-threads", ioThreadCount, 1, 256);
+            if (cluster.getSelectorCount() + (peerDirectory == null ? 0 : 1) > 1) {
+                throw new IllegalArgumentException("--directory, --seeds and --peer are mutually exclusive");
+            }
             guarantee = BenchSettings.parseChoice("--read-concern", readConcern, ReadGuarantee.class);
         } catch (IllegalArgumentException invalid) {
             throw new ParameterException(commandLine, invalid.getMessage(), invalid);
         }
-        try (Driver driver = openPeer(Peer.readFrom(java.util.Objects.requireNonNull(peerDirectory)), guarantee)) {
+        try (Driver driver =
+                peerDirectory == null ? openArcstore() : openPeer(Peer.readFrom(peerDirectory), guarantee)) {
             Report report = new Benchmark(driver, settings, commandLine.getErr()).run();
             PrintWriter output = commandLine.getOut();
             output.print(printsJson ? report.toJson() + System.lineSeparator() : report.toText());
             output.flush();
             return report.wrongAnswerCount() == 0 ? 0 : 1;
-        } catch (BenchException | IOException | SQLException failure) {
+        } catch (BenchException | ArcstoreException | JacksonException | IOException | SQLException failure) {
             commandLine.getErr().println(failure.getMessage());
             return 1;
         }
+    }
+
+    private Driver openArcstore() {
+        ArcstoreClient client = ArcstoreClient.connect(cluster.readClientOptions()
+                .withIoThreadCount(ioThreadCount)
+                .withMaxInFlightRequests(2 * Trial.MAX_IN_FLIGHT_COUNT));
+        // The operating system also reports the CPU time of a paused node, and reading it costs the nodes nothing.
+        return new ArcstoreDriver(
+                client,
+                settings.getDataset(),
+                () -> cluster.isLocal()
+                        ? ProcessCpu.getCpuNanos(cluster.findNodeProcesses())
+                        : ArcstoreDriver.fetchCpuNanos(client));
     }
 
     private Driver openPeer(Peer peer, ReadGuarantee guarantee) throws SQLException {

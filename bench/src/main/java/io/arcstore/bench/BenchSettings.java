@@ -126,7 +126,7 @@ public final class BenchSettings {
         return type.getEnumConstants()[names.indexOf(value)];
     }
 
-    private static void requireRange(String option, Number value, int minimum, int maximum) {
+    static void requireRange(String option, Number value, int minimum, int maximum) {
         if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
             throw new IllegalArgumentException(option + " must be " + minimum + " to " + maximum + ", got " + value);
         }

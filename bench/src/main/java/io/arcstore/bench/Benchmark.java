@@ -3,11 +3,13 @@ package io.arcstore.bench;
 import io.arcstore.bench.Report.Measurement;
 import io.arcstore.bench.Report.SearchStep;
 import io.arcstore.bench.check.Checker;
+import io.arcstore.bench.driver.ArcstoreDriver;
 import io.arcstore.bench.driver.Driver;
 import io.arcstore.bench.workload.Dataset;
 import io.arcstore.bench.workload.Documents;
 import io.arcstore.bench.workload.Mix;
 import io.arcstore.bench.workload.Root;
+import io.arcstore.client.ArcstoreClient;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,6 +42,17 @@ public final class Benchmark {
         long runId = Instant.now().getEpochSecond();
         var checker = new Checker(dataset, documents, settings.getShard(), runId, !settings.skipsLoad);
         this.marketplace = new Marketplace(dataset, documents, checker, driver, new Problems(this.progress));
+    }
+
+    /**
+     * Runs the workload through {@code client}, which stays open, and writes progress lines to {@code progress}.
+     *
+     * @throws BenchException if the load or the final pass fails
+     */
+    public static Report run(ArcstoreClient client, BenchSettings settings, PrintWriter progress)
+            throws InterruptedException {
+        var driver = new ArcstoreDriver(client, settings.getDataset(), () -> ArcstoreDriver.fetchCpuNanos(client));
+        return new Benchmark(driver, settings, progress).run();
     }
 
     Report run() throws InterruptedException {

@@ -26,7 +26,7 @@ import java.util.concurrent.locks.LockSupport;
 final class Trial {
     private static final int MAX_RATE_PER_THREAD = 50_000;
     /** Reads, and separately writes, in flight. A request beyond it is not sent and counts as an error. */
-    private static final int MAX_IN_FLIGHT_COUNT = 200_000;
+    static final int MAX_IN_FLIGHT_COUNT = 200_000;
     /** After the last request, the wait for those still in flight; they then count as errors. */
     private static final int COMPLETION_TIMEOUT_SECONDS = 30;
 

@@ -23,6 +23,7 @@ class BenchCommandTest {
         "--rate, 0, --rate must be 1 to",
         "--window, 0, --window must be 1 to",
         "--top-seller-share, NaN, --top-seller-share must be 0 to 1",
+        "--directory, cluster, mutually exclusive",
         "--shard, 2/2, 0 <= I < N",
         "--shard, half, the form I/N",
         "--mix, reads, --mix must be one of"
@@ -37,5 +38,11 @@ class BenchCommandTest {
     void directoryWithoutAPeerIsAFailureThatNamesTheFile() {
         assertThat(command.execute("--peer", directory.toString())).isEqualTo(1);
         assertThat(errors.toString()).contains("peer.json does not exist");
+    }
+
+    @Test
+    void directoryWithoutAClusterIsAFailureThatNamesTheFile() {
+        assertThat(command.execute("--directory", directory.toString())).isEqualTo(1);
+        assertThat(errors.toString()).contains("cluster.json does not exist");
     }
 }

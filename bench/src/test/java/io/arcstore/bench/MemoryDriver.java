@@ -90,7 +90,7 @@ class MemoryDriver implements Driver {
         return roots.computeIfAbsent(root, _ -> new TreeMap<>());
     }
 
-    private synchronized CompletableFuture<List<Document>> scanRange(
+    final synchronized CompletableFuture<List<Document>> scanRange(
             Root root, long lowestKey, long highestKey, int limit) {
         return CompletableFuture.completedFuture(
                 getDocuments(root).headMap(highestKey, true).descendingMap().entrySet().stream()

@@ -83,6 +83,7 @@ public final class MongodbDriver implements Driver {
 
     private static MongoClient connect(List<ServerAddress> addresses) {
         return MongoClients.create(MongoClientSettings.builder()
+                .retryWrites(false) // Saves about 12% of the CPU time of a write.
                 .applyToClusterSettings(cluster -> cluster.hosts(addresses))
                 .applyToConnectionPoolSettings(pool -> pool.maxSize(READ_THREAD_COUNT + WRITE_THREAD_COUNT))
                 .build());

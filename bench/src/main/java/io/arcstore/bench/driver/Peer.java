@@ -3,7 +3,6 @@ package io.arcstore.bench.driver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,13 +32,8 @@ public record Peer(int formatVersion, String system, String password, List<Integ
 
     /** Returns the CPU time of each running replica process and of its descendants, by pid. */
     Map<String, Long> getCpuNanos() {
-        var cpuNanos = new HashMap<String, Long>();
-        pids.stream()
+        return ProcessCpu.getCpuNanos(pids.stream()
                 .flatMap(pid -> ProcessHandle.of(pid).stream())
-                .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
-                .forEach(process -> process.info()
-                        .totalCpuDuration()
-                        .ifPresent(time -> cpuNanos.put(Long.toString(process.pid()), time.toNanos())));
-        return cpuNanos;
+                .flatMap(process -> Stream.concat(Stream.of(process), process.descendants())));
     }
 }

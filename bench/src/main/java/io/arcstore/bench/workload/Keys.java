@@ -25,4 +25,18 @@ public final class Keys {
         }
         return key == CART ? "cart" : "orders/" + key;
     }
+
+    /** Returns the key for the last segment of a path, or a negative key if the workload has no such segment. */
+    public static long parseKey(String segment) {
+        try {
+            return switch (segment) {
+                case "profile" -> PROFILE;
+                case "billing" -> BILLING;
+                case "cart" -> CART;
+                default -> Long.parseLong(segment);
+            };
+        } catch (NumberFormatException foreign) {
+            return -1;
+        }
+    }
 }

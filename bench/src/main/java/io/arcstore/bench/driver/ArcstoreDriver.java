@@ -1,0 +1,142 @@
+package io.arcstore.bench.driver;
+
+import io.arcstore.bench.workload.Dataset;
+import io.arcstore.bench.workload.Keys;
+import io.arcstore.bench.workload.Root;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.NodeReport;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.routing.Operation;
+import io.arcstore.routing.Subring;
+import io.arcstore.routing.SubringResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Arcstore through its Java client. Closing the driver closes the client. */
+public final class ArcstoreDriver implements Driver {
+    private static final String CPU_COUNTER = "cpu_nanos";
+    private static final Subring ORDERS = Subring.of("orders").withDescendingOrder();
+    private static final List<Subring> PAGE = List.of(
+            Subring.ofDocument(Keys.toPath(Keys.PROFILE)),
+            Subring.ofDocument(Keys.toPath(Keys.BILLING)),
+            ORDERS.withLimit(Keys.PAGE_ORDER_COUNT));
+
+    private final ArcstoreClient client;
+    private final String prefix;
+    private final Supplier<Map<String, Long>> cpuNanos;
+
+    /** {@code cpuNanos} supplies the result of {@link #getServerCpuNanos}. */
+    public ArcstoreDriver(ArcstoreClient client, Dataset dataset, Supplier<Map<String, Long>> cpuNanos) {
+        this.client = client;
+        this.prefix = dataset.getName() + "_";
+        this.cpuNanos = cpuNanos;
+    }
+
+    /** Returns the CPU time that each reachable node reports in its status, by node id. */
+    public static Map<String, Long> fetchCpuNanos(ArcstoreClient client) {
+        var cpuNanos = new HashMap<String, Long>();
+        List<NodeReport> nodes = client.getStatusAsync()
+                .thenApply(status -> status.nodes())
+                .exceptionally(_ -> List.of()) // An outage is measured through the requests; it must not end the run.
+                .join();
+        for (NodeReport node : nodes) {
+            Long nanos = node.getCounters().get(CPU_COUNTER);
+            if (nanos != null) {
+                cpuNanos.put(node.member().id(), nanos);
+            }
+        }
+        return cpuNanos;
+    }
+
+    @Override
+    public String getName() {
+        return "arcstore";
+    }
+
+    @Override
+    public CompletableFuture<Page> readPage(Root root) {
+        return client.readAsync(prefix + root, PAGE).thenApply(page -> {
+            var documents = new ArrayList<Document>(Keys.PAGE_DOCUMENT_COUNT);
+            page.subrings().forEach(subring -> addDocuments(subring, documents));
+            return new Page(documents, page.nodes().size());
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<Document>> readCart(Root root) {
+        return readSubring(root, Subring.ofDocument(Keys.toPath(Keys.CART)), new ArrayList<>());
+    }
+
+    @Override
+    public CompletableFuture<List<Document>> readOrders(Root root, long beforeId, int limit) {
+        return readSubring(root, ORDERS.withBefore(Long.toString(beforeId)).withLimit(limit), new ArrayList<>());
+    }
+
+    @Override
+    public CompletableFuture<?> write(Root root, Change change) {
+        String coordinate = toCoordinate(root, change.key());
+        return switch (change.kind()) {
+            case INSERT, PUT -> client.putAsync(coordinate, change.json());
+            case PATCH -> client.patchAsync(coordinate, change.json());
+            case DELETE -> client.deleteAsync(coordinate);
+        };
+    }
+
+    @Override
+    public CompletableFuture<?> checkOut(Root root, Document order) {
+        return client.batchAsync(List.of(createPut(root, order), Operation.delete(toCoordinate(root, Keys.CART))));
+    }
+
+    @Override
+    public CompletableFuture<?> putAll(Root root, List<Document> documents) {
+        return client.batchAsync(
+                documents.stream().map(document -> createPut(root, document)).toList());
+    }
+
+    @Override
+    public boolean isRefusal(Throwable failure) {
+        return failure instanceof ArcstoreException refusal && refusal.getCode() != ErrorCode.OUTCOME_UNKNOWN;
+    }
+
+    @Override
+    public Map<String, Long> getServerCpuNanos() {
+        return cpuNanos.get();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private String toCoordinate(Root root, long key) {
+        return prefix + root + "/" + Keys.toPath(key);
+    }
+
+    private Operation createPut(Root root, Document document) {
+        return Operation.put(toCoordinate(root, document.key()), document.json());
+    }
+
+    /** Follows the cursor when a reply reached its byte limit before the subring's limit. */
+    private CompletableFuture<List<Document>> readSubring(Root root, Subring subring, List<Document> documents) {
+        return client.readAsync(prefix + root, List.of(subring)).thenCompose(page -> {
+            SubringResult result = page.subrings().getFirst();
+            addDocuments(result, documents);
+            int remainingCount = subring.limit() - result.documents().size();
+            return result.cursor() == null || remainingCount <= 0
+                    ? CompletableFuture.completedFuture(documents)
+                    : readSubring(root, subring.withLimit(remainingCount).withCursor(result.cursor()), documents);
+        });
+    }
+
+    private static void addDocuments(SubringResult result, List<Document> documents) {
+        for (var document : result.documents()) {
+            documents.add(new Document(
+                    Keys.parseKey(document.getCoordinate().segments().getLast()), document.getJson()));
+        }
+    }
+}
