@@ -1,0 +1,176 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A call to an arc. Each attempt is built from the newest descriptor, and each response improves the routes. */
+abstract class ArcCall extends Call {
+    /** The age at which a call suspects its topology although no node has shown a newer one. */
+    private static final long REFRESH_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    final RouterContext context;
+    final OwnerSelection selection;
+    private final ArcTarget target;
+    private final Consumer<ArcReply> callback;
+    private final List<String> contactedNodes = new ArrayList<>(2);
+    private @Nullable Arc lastArc;
+    private boolean hasUnansweredAttempt;
+    private @Nullable String lastProblem;
+
+    ArcCall(RouterContext context, ArcTarget target, long timeoutNanos, Consumer<ArcReply> callback) {
+        super(context.dispatcher(), timeoutNanos);
+        this.context = context;
+        this.target = target;
+        this.selection = target == ArcTarget.LEADER ? new LeaderSelection(context) : new HedgedSelection(context);
+        this.callback = callback;
+    }
+
+    /** Returns the newest descriptor of the arc that the next attempt addresses. */
+    abstract Arc findArc();
+
+    /** Builds an attempt that is sent at once, or returns null to end the call with STALE_EPOCH. */
+    abstract @Nullable Request createRequest(Arc arc);
+
+    /** Returns the refusal that ends the call, or null to go on. */
+    Response.@Nullable Refusal resolveRefusal(Attempt attempt, Response.Refusal refusal) {
+        boolean mayHedgeSucceed = refusal.code() == ErrorCode.OVERLOADED && !pendingAttempts.isEmpty();
+        return isRetryable(refusal.code()) || mayHedgeSucceed ? null : refusal;
+    }
+
+    /** Returns whether an attempt is pending, was lost, or was answered with OUTCOME_UNKNOWN. */
+    final boolean mayBeApplied() {
+        return hasUnansweredAttempt || !pendingAttempts.isEmpty();
+    }
+
+    /** Records the proof that no attempt so far has had or will have an effect. */
+    final void dismissAttempts() {
+        hasUnansweredAttempt = false;
+        dispatcher.abandonAttempts(this);
+    }
+
+    static boolean isRetryable(ErrorCode code) {
+        return isLeadershipDoubtful(code) || code == ErrorCode.STALE_EPOCH;
+    }
+
+    @Override
+    final long advance(long nowNanos) {
+        Arc arc = findArc();
+        if (lastArc == null || arc.id() != lastArc.id() || arc.revision() != lastArc.revision()) {
+            selection.clearRefusals();
+        }
+        lastArc = arc;
+        Peer peer = selection.selectPeer(this, context.table().getRoute(arc), nowNanos);
+        if (peer != null) {
+            Request request = createRequest(arc);
+            if (request == null) {
+                complete(arc, Response.Refusal.of(ErrorCode.STALE_EPOCH, "arc " + arc.id() + " has changed"));
+                return deadlineNanos;
+            }
+            dispatcher.send(this, peer, request, arc, nowNanos);
+        }
+        if (pendingAttempts.isEmpty() || nowNanos - startNanos >= REFRESH_AGE_NANOS) {
+            context.monitor().refreshTopology(null, nowNanos);
+        }
+        return selection.getWakeNanos(this, nowNanos);
+    }
+
+    @Override
+    final void onResponse(Attempt attempt, Response response, long nowNanos) {
+        Arc arc = Objects.requireNonNull(attempt.arc);
+        Route route = context.table().getRoute(arc);
+        recordContact(attempt);
+        if (response instanceof Response.Refusal refusal) {
+            learnProgress(attempt, route, refusal.topologyEpoch(), refusal.appliedIndex(), nowNanos);
+            learnRoutes(attempt, route, refusal);
+            hasUnansweredAttempt |= refusal.code() == ErrorCode.OUTCOME_UNKNOWN;
+            lastProblem = attempt.peer + " answered " + refusal.code() + ": " + refusal.message();
+            selection.onRefusal(this, attempt.peer, nowNanos);
+            Response.Refusal outcome = resolveRefusal(attempt, refusal);
+            if (outcome != null) {
+                complete(arc, outcome);
+            }
+            return;
+        }
+        if (response instanceof Response.ReadResult result) {
+            learnProgress(attempt, route, result.topologyEpoch(), result.appliedIndex(), nowNanos);
+        } else if (response instanceof Response.WriteResult result) {
+            learnProgress(attempt, route, result.topologyEpoch(), result.appliedIndex(), nowNanos);
+        }
+        selection.onResult(attempt, route, nowNanos);
+        complete(arc, response);
+    }
+
+    @Override
+    final void onFailure(Attempt attempt, boolean mayHaveArrived) {
+        lastProblem = "cannot reach " + attempt.peer;
+        if (mayHaveArrived) {
+            hasUnansweredAttempt = true;
+            recordContact(attempt);
+        }
+    }
+
+    @Override
+    final void onAbort(String cause) {
+        Arc arc = findArc();
+        ErrorCode code =
+                target == ArcTarget.LEADER && mayBeApplied() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE;
+        String name = arc.id() == Arc.CONTROLLER_ID ? "the controller" : "arc " + arc.id();
+        String message = "no result from " + name + " on " + arc.owners() + " " + cause;
+        complete(arc, Response.Refusal.of(code, lastProblem == null ? message : message + "; " + lastProblem));
+    }
+
+    private void learnProgress(Attempt attempt, Route route, long topologyEpoch, long appliedIndex, long nowNanos) {
+        route.floorIndex = Math.max(route.floorIndex, appliedIndex);
+        if (topologyEpoch > context.table().getEpoch()) {
+            context.monitor().refreshTopology(attempt.peer, nowNanos);
+        }
+    }
+
+    private void learnRoutes(Attempt attempt, Route route, Response.Refusal refusal) {
+        refusal.routes().forEach(context.table()::learnDescriptor);
+        String nodeId = attempt.peer.nodeId;
+        if (refusal.leaderHint() != null) {
+            route.setLeader(refusal.leaderHint());
+        } else if (isLeadershipDoubtful(refusal.code())) {
+            if (Objects.equals(route.leader, nodeId)) {
+                route.setLeader(null);
+            }
+        } else if (target == ArcTarget.LEADER && refusal.code() != ErrorCode.STALE_EPOCH) {
+            route.setLeader(nodeId);
+        }
+        // The leader of an arc is the best guess for the pieces that were split from it.
+        for (Arc arc : refusal.routes()) {
+            Route piece = context.table().getRoute(arc);
+            if (piece.leader == null
+                    && route.leader != null
+                    && piece.arc.owners().contains(route.leader)) {
+                piece.setLeader(route.leader);
+            }
+        }
+    }
+
+    private static boolean isLeadershipDoubtful(ErrorCode code) {
+        return code == ErrorCode.NOT_OWNER || code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN;
+    }
+
+    private void recordContact(Attempt attempt) {
+        String nodeId = attempt.peer.nodeId;
+        if (nodeId != null && !contactedNodes.contains(nodeId)) {
+            contactedNodes.add(nodeId);
+        }
+    }
+
+    private void complete(Arc arc, Response response) {
+        pendingAttempts.forEach(this::recordContact);
+        dispatcher.finish(this);
+        callback.accept(new ArcReply(arc, response, contactedNodes));
+    }
+}

@@ -1,0 +1,27 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/** One transmission of a request. */
+final class Attempt {
+    final long callId;
+    final Call call;
+    final Peer peer;
+    final Request request;
+    final long sentNanos;
+    /** The descriptor that the request was built from, if it addresses an arc. */
+    final @Nullable Arc arc;
+
+    boolean hasMarkedPeerSlow;
+
+    Attempt(long callId, Call call, Peer peer, Request request, @Nullable Arc arc, long sentNanos) {
+        this.callId = callId;
+        this.call = call;
+        this.peer = peer;
+        this.request = request;
+        this.arc = arc;
+        this.sentNanos = sentNanos;
+    }
+}

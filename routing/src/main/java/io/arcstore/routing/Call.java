@@ -1,0 +1,49 @@
+package io.arcstore.routing;
+
+import io.arcstore.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** An operation that makes attempts until it has an answer or reaches its deadline. The {@link Dispatcher} drives it. */
+abstract class Call {
+    private static final long MAX_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
+
+    final Dispatcher dispatcher;
+    final long startNanos;
+    final long deadlineNanos;
+    /** The attempts that still await an answer, oldest first. */
+    final List<Attempt> pendingAttempts = new ArrayList<>(2);
+
+    long wakeNanos;
+    /** The index among the active calls of the dispatcher, or -1 before the start and after the end. */
+    int activeIndex = -1;
+
+    Call(Dispatcher dispatcher, long timeoutNanos) {
+        this.dispatcher = dispatcher;
+        this.startNanos = dispatcher.getNanos();
+        this.deadlineNanos = startNanos + Math.min(timeoutNanos, MAX_TIMEOUT_NANOS);
+    }
+
+    /** Makes the attempt that is due, if any, and returns when to be called again. It also follows every event. */
+    abstract long advance(long nowNanos);
+
+    /** Handles the answer to an attempt, which is no longer pending. */
+    abstract void onResponse(Attempt attempt, Response response, long nowNanos);
+
+    /** Handles an attempt that will get no answer. Unless {@code mayHaveArrived}, it never left this process. */
+    abstract void onFailure(Attempt attempt, boolean mayHaveArrived);
+
+    /** Reports the end of a call without an answer. {@code cause} completes a sentence such as "no answer ...". */
+    abstract void onAbort(String cause);
+
+    final @Nullable Attempt findPendingAttempt(Peer peer) {
+        for (int index = pendingAttempts.size() - 1; index >= 0; index--) {
+            if (pendingAttempts.get(index).peer == peer) {
+                return pendingAttempts.get(index);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,97 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Refreshes the topology and pings unhealthy peers. Calls trigger both, so an idle router sends nothing. */
+final class ClusterMonitor {
+    private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long IN_PROGRESS = Long.MAX_VALUE;
+
+    private final Dispatcher dispatcher;
+    private final RouteTable table;
+    private final HedgePolicy hedgePolicy;
+    private final RandomGenerator random;
+    private long nextRefreshNanos;
+    private int fruitlessRefreshCount;
+
+    ClusterMonitor(Dispatcher dispatcher, RouteTable table, HedgePolicy hedgePolicy, RandomGenerator random) {
+        this.dispatcher = dispatcher;
+        this.table = table;
+        this.hedgePolicy = hedgePolicy;
+        this.random = random;
+    }
+
+    void fetchTopology(long timeoutNanos, Consumer<Topology> onSuccess, Consumer<ArcstoreException> onFailure) {
+        dispatcher.start(new TopologyCall(dispatcher, table, orderPeers(true), timeoutNanos, onSuccess, onFailure));
+    }
+
+    /** Starts a refresh unless one is running or has just ended. {@code source} is known to have a newer epoch. */
+    void refreshTopology(@Nullable Peer source, long nowNanos) {
+        if (nowNanos < nextRefreshNanos) {
+            return;
+        }
+        nextRefreshNanos = IN_PROGRESS;
+        // The connected nodes may all be removed or cut off, so every fourth fruitless refresh asks any member or seed.
+        List<Peer> peers = orderPeers(fruitlessRefreshCount % 4 != 3);
+        if (source != null) {
+            peers.remove(source);
+            peers.add(0, source);
+        }
+        long oldEpoch = table.getEpoch();
+        Runnable onEnd = () -> {
+            fruitlessRefreshCount = table.getEpoch() > oldEpoch ? 0 : fruitlessRefreshCount + 1;
+            nextRefreshNanos = dispatcher.getNanos() + REFRESH_INTERVAL_NANOS;
+        };
+        dispatcher.start(new TopologyCall(
+                dispatcher, table, peers, REFRESH_TIMEOUT_NANOS, topology -> onEnd.run(), failure -> onEnd.run()));
+    }
+
+    void pingIfUnhealthy(Peer peer, long nowNanos) {
+        if (peer.needsPing(nowNanos)) {
+            ping(peer, nowNanos);
+        }
+    }
+
+    /** Sends a request that a node answers from memory, unless one is pending or has just ended. */
+    void ping(Peer peer, long nowNanos) {
+        if (nowNanos < peer.nextPingNanos) {
+            return;
+        }
+        peer.nextPingNanos = IN_PROGRESS;
+        Request request = new Request.GetTopology(table.getEpoch());
+        dispatcher.start(new DirectCall(dispatcher, peer, request, PING_TIMEOUT_NANOS, response -> {
+            long endNanos = dispatcher.getNanos();
+            peer.nextPingNanos = endNanos + (peer.isDown() ? RECONNECT_INTERVAL_NANOS : PING_INTERVAL_NANOS);
+            if (response instanceof Response.TopologyResult result) {
+                table.applyDelta(result.delta());
+                if (endNanos - nowNanos <= hedgePolicy.getDelayNanos()) {
+                    peer.onTimelyPing(endNanos);
+                }
+            }
+        }));
+    }
+
+    private List<Peer> orderPeers(boolean prefersConnected) {
+        List<Peer> peers = table.listPeers();
+        for (int index = peers.size() - 1; index > 0; index--) {
+            Collections.swap(peers, index, random.nextInt(index + 1));
+        }
+        peers.sort(Comparator.comparingInt(
+                peer -> peer.isDown() || peer.isSilent() ? 2 : prefersConnected && peer.isConnected() ? 0 : 1));
+        return peers;
+    }
+}

@@ -1,0 +1,37 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.protocol.Request;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A call to an arc whose request may be repeated freely. */
+final class IdempotentCall extends ArcCall {
+    private final Supplier<Arc> arcFinder;
+    private final Function<Arc, @Nullable Request> requestFactory;
+
+    IdempotentCall(
+            RouterContext context,
+            ArcTarget target,
+            Supplier<Arc> arcFinder,
+            Function<Arc, @Nullable Request> requestFactory,
+            long timeoutNanos,
+            Consumer<ArcReply> callback) {
+        super(context, target, timeoutNanos, callback);
+        this.arcFinder = arcFinder;
+        this.requestFactory = requestFactory;
+    }
+
+    @Override
+    Arc findArc() {
+        return arcFinder.get();
+    }
+
+    @Override
+    @Nullable
+    Request createRequest(Arc arc) {
+        return requestFactory.apply(arc);
+    }
+}

@@ -1,0 +1,68 @@
+package io.arcstore.routing;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the believed leader. While that is unknown, down, refusing or silent, one call at a time polls the other
+ * owners, whose answers update the hint that all waiting calls to the arc follow. So the load of a failover on the
+ * surviving nodes does not grow with the number of waiting writes.
+ */
+final class LeaderSelection extends OwnerSelection {
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long PING_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+    private static final long POLL_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    /** A leader that still answers this client may have been deposed without knowing it. */
+    private static final long RESPONSIVE_LEADER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    LeaderSelection(RouterContext context) {
+        super(context);
+    }
+
+    @Override
+    @Nullable
+    Peer selectPeer(Call call, Route route, long nowNanos) {
+        Peer leader = context.table().findMemberPeer(route.leader);
+        if (leader != null && isEligible(call, leader, nowNanos)) {
+            return leader;
+        }
+        long intervalNanos = POLL_INTERVAL_NANOS;
+        Attempt pending = leader == null ? null : call.findPendingAttempt(leader);
+        if (pending != null) {
+            long silenceNanos = nowNanos - Math.max(pending.sentNanos, pending.peer.getLastAnswerNanos());
+            if (silenceNanos >= PING_SILENCE_NANOS) {
+                context.monitor().ping(pending.peer, nowNanos);
+            }
+            if (silenceNanos < POLL_SILENCE_NANOS) {
+                if (nowNanos - pending.sentNanos < RESPONSIVE_LEADER_POLL_NANOS) {
+                    return null;
+                }
+                intervalNanos = RESPONSIVE_LEADER_POLL_NANOS;
+            }
+        }
+        return nowNanos - route.lastPollNanos < intervalNanos ? null : selectPolledPeer(call, route, nowNanos);
+    }
+
+    @Override
+    long getWakeNanos(Call call, long nowNanos) {
+        return nowNanos + getBackoffNanos(call, nowNanos);
+    }
+
+    @Override
+    void onResult(Attempt attempt, Route route, long nowNanos) {
+        route.setLeader(attempt.peer.nodeId);
+    }
+
+    private @Nullable Peer selectPolledPeer(Call call, Route route, long nowNanos) {
+        List<Peer> candidates = context.table().getCandidates(route);
+        for (int count = 0; count < candidates.size(); count++) {
+            Peer peer = candidates.get(Math.floorMod(route.pollCount++, candidates.size()));
+            if (isEligible(call, peer, nowNanos)) {
+                route.lastPollNanos = nowNanos;
+                return peer;
+            }
+        }
+        return null;
+    }
+}

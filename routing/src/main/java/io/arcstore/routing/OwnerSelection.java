@@ -1,0 +1,64 @@
+package io.arcstore.routing;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which node gets the next attempt of one {@link ArcCall}, and when. */
+abstract class OwnerSelection {
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int CALL_AGE_PER_BACKOFF = 32;
+
+    final RouterContext context;
+    private List<Peer> refusingPeers = List.of();
+    private long refusalsEndNanos;
+
+    OwnerSelection(RouterContext context) {
+        this.context = context;
+    }
+
+    /** Returns the peer that gets an attempt now, or null to wait. */
+    abstract @Nullable Peer selectPeer(Call call, Route route, long nowNanos);
+
+    /** Returns when {@link #selectPeer} may next have a different answer. */
+    abstract long getWakeNanos(Call call, long nowNanos);
+
+    /** Updates the hints after a result. */
+    abstract void onResult(Attempt attempt, Route route, long nowNanos);
+
+    /** Excludes {@code peer} until the call has backed off. */
+    final void onRefusal(Call call, Peer peer, long nowNanos) {
+        refusingPeers = Stream.concat(refusingPeers.stream(), Stream.of(peer))
+                .distinct()
+                .toList();
+        refusalsEndNanos = nowNanos + getBackoffNanos(call, nowNanos);
+    }
+
+    /** Admits the peers that have refused, because the next request differs from the one they refused. */
+    final void clearRefusals() {
+        refusingPeers = List.of();
+    }
+
+    final boolean hasRefusals() {
+        return !refusingPeers.isEmpty();
+    }
+
+    /** Returns whether {@code peer} may get an attempt. A pending one counts as lost after a third of the timeout. */
+    final boolean isEligible(Call call, Peer peer, long nowNanos) {
+        context.monitor().pingIfUnhealthy(peer, nowNanos);
+        if (nowNanos >= refusalsEndNanos) {
+            clearRefusals();
+        }
+        Attempt pending = call.findPendingAttempt(peer);
+        return !peer.isDown()
+                && !refusingPeers.contains(peer)
+                && (pending == null || nowNanos - pending.sentNanos >= (call.deadlineNanos - call.startNanos) / 3);
+    }
+
+    static long getBackoffNanos(Call call, long nowNanos) {
+        return Math.max(
+                MIN_BACKOFF_NANOS, Math.min((nowNanos - call.startNanos) / CALL_AGE_PER_BACKOFF, MAX_BACKOFF_NANOS));
+    }
+}

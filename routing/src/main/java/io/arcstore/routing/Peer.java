@@ -1,0 +1,109 @@
+package io.arcstore.routing;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One address and its health.
+ *
+ * <p>A peer is <em>down</em> from a connection failure until its next answer, and gets only pings. It is <em>slow</em>
+ * from a stalled read until it answers a ping in time, but at least for a penalty, and reads prefer other owners. The
+ * penalty grows while no read succeeds in between, as on a node that reaches clients but not its witnesses. A slow peer
+ * is also <em>silent</em> until it answers anything.
+ */
+final class Peer {
+    private static final long MIN_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int PENALTY_GROWTH = 4;
+
+    final String address;
+
+    @Nullable
+    String nodeId;
+
+    long nextPingNanos;
+
+    private long lastAnswerNanos = -1;
+    private long lastTimelyReadNanos = -1;
+    private boolean isDown;
+    private boolean isSlow;
+    private boolean isSilent;
+    private long penaltyNanos;
+    private long penaltyEndNanos;
+    private boolean hasReadSinceRecovery = true;
+
+    Peer(String address) {
+        this.address = address;
+    }
+
+    void onAnswer(long nowNanos) {
+        lastAnswerNanos = nowNanos;
+        isDown = false;
+        isSilent = false;
+    }
+
+    void onTimelyRead(long nowNanos) {
+        lastTimelyReadNanos = nowNanos;
+        hasReadSinceRecovery = true;
+    }
+
+    void onTimelyPing(long nowNanos) {
+        if (isSlow && nowNanos >= penaltyEndNanos) {
+            isSlow = false;
+            hasReadSinceRecovery = false;
+        }
+    }
+
+    void markDown() {
+        isDown = true;
+    }
+
+    void markSlow(long nowNanos) {
+        isSilent = true;
+        if (!isSlow) {
+            isSlow = true;
+            penaltyNanos = hasReadSinceRecovery
+                    ? MIN_PENALTY_NANOS
+                    : Math.min(PENALTY_GROWTH * penaltyNanos, MAX_PENALTY_NANOS);
+            penaltyEndNanos = nowNanos + penaltyNanos;
+        }
+    }
+
+    boolean needsPing(long nowNanos) {
+        return isDown || isSilent || (isSlow && nowNanos >= penaltyEndNanos);
+    }
+
+    /** Returns 0 for a healthy peer, and more the less likely it is to answer a read in time. */
+    long getReadCost() {
+        return isSilent ? Long.MAX_VALUE : isSlow ? penaltyNanos : 0;
+    }
+
+    boolean isDown() {
+        return isDown;
+    }
+
+    boolean isSlow() {
+        return isSlow;
+    }
+
+    boolean isSilent() {
+        return isSilent;
+    }
+
+    boolean isConnected() {
+        return lastAnswerNanos >= 0 && !isDown;
+    }
+
+    long getLastAnswerNanos() {
+        return lastAnswerNanos;
+    }
+
+    long getLastTimelyReadNanos() {
+        return lastTimelyReadNanos;
+    }
+
+    @Override
+    public String toString() {
+        return nodeId == null ? address : nodeId + " (" + address + ")";
+    }
+}

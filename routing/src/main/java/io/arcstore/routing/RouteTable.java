@@ -1,0 +1,214 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Position;
+import io.arcstore.model.Stripe;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topology, overlaid with newer descriptors from the nodes. For each position the highest revision wins, so routing
+ * follows splits and moves that the controller has not published yet.
+ *
+ * <p>An arc only ever narrows. So the newest descriptor for a position is the topology's, a later one with the same id,
+ * or one whose id the topology does not list.
+ */
+final class RouteTable {
+    private final List<String> seeds;
+    private final Map<Long, Route> routes = new HashMap<>();
+    private final List<Arc> unlistedArcs = new ArrayList<>();
+    private final Map<String, Peer> peersByAddress = new LinkedHashMap<>();
+    private @Nullable Topology topology;
+
+    RouteTable(List<String> seeds) {
+        this.seeds = List.copyOf(seeds);
+    }
+
+    @Nullable
+    Topology findTopology() {
+        return topology;
+    }
+
+    Topology getTopology() {
+        return Objects.requireNonNull(topology, "the router has no topology yet");
+    }
+
+    long getEpoch() {
+        return topology == null ? 0 : topology.getEpoch();
+    }
+
+    void applyDelta(TopologyDelta delta) {
+        if (topology == null) {
+            adoptTopology(Topology.create(delta));
+        } else if (topology.canApply(delta)) {
+            adoptTopology(topology.apply(delta));
+        }
+    }
+
+    void adoptTopology(Topology newTopology) {
+        if (newTopology.getEpoch() <= getEpoch()) {
+            return;
+        }
+        topology = newTopology;
+        Set<String> addresses = new HashSet<>(seeds);
+        for (Member member : newTopology.getCluster().members()) {
+            addresses.add(member.address());
+            getPeer(member.address()).nodeId = member.id();
+        }
+        peersByAddress.keySet().retainAll(addresses);
+        routes.values().forEach(this::updateFromTopology);
+        unlistedArcs.removeIf(arc -> newTopology.findPlacement(arc.id()) != null);
+    }
+
+    void learnDescriptor(Arc arc) {
+        getRoute(arc).updateDescriptor(arc);
+        if (getTopology().findPlacement(arc.id()) == null && !unlistedArcs.contains(arc)) {
+            unlistedArcs.add(arc);
+        }
+    }
+
+    Route getRoute(Arc arc) {
+        Route route = routes.get(arc.id());
+        if (route == null) {
+            route = new Route(arc);
+            updateFromTopology(route);
+            routes.put(arc.id(), route);
+        }
+        return route;
+    }
+
+    /** Returns the arc of a document position, or of {@link Position#MAX} for the controller. */
+    Arc getContaining(Position position) {
+        return Objects.requireNonNull(findContaining(position), () -> "no arc contains position " + position);
+    }
+
+    /** Returns the arc that encloses every one of {@code items}, of which there is at least one, or null. */
+    <T> @Nullable Arc findEnclosing(List<T> items, Function<T, Interval> getInterval) {
+        Arc arc = findContaining(getInterval.apply(items.get(0)).start());
+        if (arc == null) {
+            return null;
+        }
+        for (T item : items) {
+            if (!arc.extent().encloses(getInterval.apply(item))) {
+                return null;
+            }
+        }
+        return arc;
+    }
+
+    /** Returns the arc whose interval contains {@code boundary} and that is either unstriped or stripe {@code index}. */
+    Arc getStripe(Position boundary, int index) {
+        Predicate<Extent> isMatch = extent -> {
+            Stripe stripe = extent.stripe();
+            return extent.interval().contains(boundary) && (stripe == null || stripe.index() == index);
+        };
+        // The interval reaches past the root, so that the index returns every stripe.
+        long hash = boundary.getRootHash();
+        Interval rest = new Interval(boundary, hash == -1 ? Position.MAX : Position.fromHash(hash + 1));
+        Arc listed = getTopology().getArcIndex().findOverlapping(rest).stream()
+                .filter(arc -> isMatch.test(arc.extent()))
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalStateException("no arc has stripe " + index + " at position " + boundary));
+        return selectNewest(listed, isMatch);
+    }
+
+    /** Returns disjoint descriptors, by start position. They leave a gap while only some pieces of a split are known. */
+    List<Arc> findOverlapping(Interval interval) {
+        List<Arc> unlisted =
+                unlistedArcs.stream().map(arc -> getRoute(arc).arc).distinct().toList();
+        Stream<Arc> listed =
+                getTopology().getArcIndex().findOverlapping(interval).stream().map(arc -> getRoute(arc).arc);
+        return Stream.concat(listed, unlisted.stream())
+                .filter(arc -> arc.extent().overlaps(interval))
+                .filter(arc -> unlisted.stream()
+                        .noneMatch(other -> other.revision() > arc.revision()
+                                && other.extent().overlaps(arc.extent())))
+                .sorted(Comparator.comparing(
+                                (Arc arc) -> arc.extent().interval().start())
+                        .thenComparing(Arc::id))
+                .toList();
+    }
+
+    List<Peer> getCandidates(Route route) {
+        if (route.candidates == null) {
+            Placement placement = getTopology().findPlacement(route.arc.id());
+            List<String> involvedNodes = placement == null ? List.of() : placement.getInvolvedNodes();
+            route.candidates = Stream.concat(route.arc.owners().stream(), involvedNodes.stream())
+                    .distinct()
+                    .map(this::findMemberPeer)
+                    .filter(Objects::nonNull)
+                    .toList();
+        }
+        return route.candidates;
+    }
+
+    Peer getPeer(String address) {
+        return peersByAddress.computeIfAbsent(address, Peer::new);
+    }
+
+    @Nullable
+    Peer findMemberPeer(@Nullable String nodeId) {
+        Member member = topology == null || nodeId == null ? null : topology.findMember(nodeId);
+        return member == null ? null : getPeer(member.address());
+    }
+
+    /** Returns the members and the seeds, in a new list. */
+    List<Peer> listPeers() {
+        Stream<String> members = topology == null
+                ? Stream.empty()
+                : topology.getCluster().members().stream().map(Member::address);
+        return Stream.concat(members, seeds.stream())
+                .distinct()
+                .map(this::getPeer)
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private @Nullable Arc findContaining(Position position) {
+        Arc listed = getTopology().getArcIndex().findContaining(position);
+        return listed == null ? null : selectNewest(listed, extent -> extent.contains(position));
+    }
+
+    private Arc selectNewest(Arc listed, Predicate<Extent> isMatch) {
+        Arc sameId = getRoute(listed).arc;
+        Arc newest = sameId.revision() > listed.revision() && isMatch.test(sameId.extent()) ? sameId : listed;
+        for (Arc arc : unlistedArcs) {
+            if (arc.revision() > newest.revision() && isMatch.test(arc.extent())) {
+                newest = arc;
+            }
+        }
+        return newest;
+    }
+
+    private void updateFromTopology(Route route) {
+        route.candidates = null;
+        Placement placement = getTopology().findPlacement(route.arc.id());
+        if (placement == null) {
+            return;
+        }
+        route.updateDescriptor(placement.arc());
+        String preferredLeader = placement.preferredLeader();
+        if (!preferredLeader.equals(route.preferredLeader) && route.arc.owners().contains(preferredLeader)) {
+            route.preferredLeader = preferredLeader;
+            route.setLeader(preferredLeader);
+        }
+    }
+}

@@ -1,0 +1,301 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.Scheduler;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes, hedges and retries requests. It belongs to one event loop and has no I/O, thread or clock of its own, so the
+ * client, the simulator and the nodes all run this code.
+ *
+ * <p>Every call ends with exactly one callback, at its timeout at the latest, and possibly before the method returns.
+ * A callback may start further calls and must not throw. The host bounds the number of calls in progress.
+ */
+public final class Router {
+    private final Dispatcher dispatcher;
+    private final RouteTable table;
+    private final RouterContext context;
+    private final long clientId;
+    private long writeCount;
+
+    /**
+     * Creates a router that fetches its topology from {@code seeds} when it first needs one.
+     *
+     * @param random must differ between routers and between starts, because it supplies the request ids
+     */
+    public Router(Scheduler scheduler, RandomGenerator random, RequestSender sender, List<String> seeds) {
+        this.dispatcher = new Dispatcher(scheduler, random, sender);
+        this.table = new RouteTable(seeds);
+        HedgePolicy hedgePolicy = new HedgePolicy();
+        this.context = new RouterContext(
+                dispatcher, table, hedgePolicy, new ClusterMonitor(dispatcher, table, hedgePolicy, random));
+        this.clientId = random.nextLong();
+    }
+
+    /** Delivers a response. One with an unknown {@code callId} is ignored. */
+    public void onResponse(long callId, Response response) {
+        dispatcher.onResponse(callId, response);
+    }
+
+    /** Reports that no byte of a request has left or will leave this process. */
+    public void onNotSent(long callId) {
+        dispatcher.onFailure(callId, false);
+    }
+
+    /** Reports that the unanswered requests to {@code address} will get no response, although they may have arrived. */
+    public void onDisconnected(String address) {
+        table.getPeer(address).markDown();
+        dispatcher.onDisconnected(address);
+    }
+
+    /** Ends every call as if it had timed out, and every later call at once. */
+    public void close() {
+        dispatcher.close();
+    }
+
+    /** Takes {@code topology} unless a newer one is known. */
+    public void adoptTopology(Topology topology) {
+        table.adoptTopology(topology);
+    }
+
+    /** Takes a descriptor unless a newer one is known. It needs a topology. */
+    public void learnDescriptor(Arc arc) {
+        table.learnDescriptor(arc);
+    }
+
+    public @Nullable Topology findTopology() {
+        return table.findTopology();
+    }
+
+    /**
+     * Returns the newest known descriptors that overlap {@code interval}, by start position. It needs a topology. They
+     * can be stale, and leave a gap while only some pieces of a split are known.
+     */
+    public List<Arc> findArcs(Interval interval) {
+        return table.findOverlapping(interval);
+    }
+
+    /** Asks any node for its topology, and yields the newer of that and the known one. */
+    public void fetchTopology(long timeoutNanos, Consumer<Topology> onSuccess, Consumer<ArcstoreException> onFailure) {
+        context.monitor().fetchTopology(timeoutNanos, onSuccess, onFailure);
+    }
+
+    /** Reads one snapshot of {@code subrings} or, if there are none, the first page of the whole subtree. */
+    public void read(
+            String coordinate,
+            List<Subring> subrings,
+            long timeoutNanos,
+            Consumer<Page> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        compileAndRun(
+                () -> ReadPlan.compile(Coordinate.parse(coordinate), subrings, getRootDepths()),
+                timeoutNanos,
+                onFailure,
+                (plan, remainingNanos) -> startRead(plan, remainingNanos, onSuccess, onFailure));
+    }
+
+    /** Applies {@code operations} atomically and at most once, and yields the version of the documents that they stored. */
+    public void write(
+            List<Operation> operations,
+            long timeoutNanos,
+            Consumer<Long> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        compileAndRun(
+                () -> WritePlan.compile(operations, getRootDepths()),
+                timeoutNanos,
+                onFailure,
+                (plan, remainingNanos) -> dispatcher.start(new WriteCall(
+                        context, new RequestId(clientId, ++writeCount), plan, remainingNanos, reply -> {
+                            if (reply.response() instanceof Response.WriteResult result) {
+                                onSuccess.accept(result.version());
+                            } else {
+                                onFailure.accept(createFailure(reply.response()));
+                            }
+                        })));
+    }
+
+    /** Reads the page at {@code cursor} of an export of the subtree of {@code coordinate}, or of everything for null. */
+    public void exportPage(
+            @Nullable String coordinate,
+            @Nullable String cursor,
+            long timeoutNanos,
+            Consumer<ExportPage> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        compileAndRun(
+                () -> new ExportStep(
+                        context,
+                        coordinate == null ? null : Coordinate.parse(coordinate),
+                        cursor,
+                        timeoutNanos,
+                        onSuccess,
+                        onFailure),
+                timeoutNanos,
+                onFailure,
+                (step, remainingNanos) -> step.start());
+    }
+
+    /**
+     * Calls the arc that contains the document position {@code position}, and retries after NOT_OWNER, STALE_EPOCH,
+     * UNAVAILABLE, OUTCOME_UNKNOWN, a lost connection or silence. It needs a topology.
+     *
+     * @param requestFactory builds each attempt, which must be idempotent, from the newest descriptor. It returns null to
+     *     end the call with STALE_EPOCH, as when the arc has been split; earlier attempts may then still take effect.
+     */
+    public void callArc(
+            Position position,
+            ArcTarget target,
+            Function<Arc, @Nullable Request> requestFactory,
+            long timeoutNanos,
+            Consumer<ArcReply> callback) {
+        dispatcher.start(new IdempotentCall(
+                context, target, () -> table.getContaining(position), requestFactory, timeoutNanos, callback));
+    }
+
+    /**
+     * Like {@link #callArc}, for the arc whose interval contains {@code boundary}, which need not be a document position.
+     * Where that interval is striped, it calls stripe {@code stripeIndex}, which must exist.
+     */
+    public void callStripe(
+            Position boundary,
+            int stripeIndex,
+            ArcTarget target,
+            Function<Arc, @Nullable Request> requestFactory,
+            long timeoutNanos,
+            Consumer<ArcReply> callback) {
+        dispatcher.start(new IdempotentCall(
+                context, target, () -> table.getStripe(boundary, stripeIndex), requestFactory, timeoutNanos, callback));
+    }
+
+    /** Like {@link #callArc}, to the leader of the controller. It fetches a topology if there is none. */
+    public void callController(ControllerRequest request, long timeoutNanos, Consumer<Response> callback) {
+        compileAndRun(
+                () -> request,
+                timeoutNanos,
+                failure -> callback.accept(createRefusal(failure)),
+                (same, remainingNanos) -> callArc(
+                        Position.MAX,
+                        ArcTarget.LEADER,
+                        arc -> same,
+                        remainingNanos,
+                        reply -> callback.accept(reply.response())));
+    }
+
+    /**
+     * Makes one attempt at {@code node}: a member id, or an address with a colon. Without an answer, the refusal is
+     * UNAVAILABLE if the request was not sent, and OUTCOME_UNKNOWN otherwise.
+     */
+    public void callNode(String node, Request request, long timeoutNanos, Consumer<Response> callback) {
+        Peer peer = node.contains(":") ? table.getPeer(node) : table.findMemberPeer(node);
+        if (peer != null) {
+            dispatcher.start(new DirectCall(dispatcher, peer, request, timeoutNanos, callback));
+            return;
+        }
+        long startNanos = dispatcher.getNanos();
+        fetchTopology(
+                timeoutNanos,
+                topology -> {
+                    if (topology.findMember(node) == null) {
+                        callback.accept(Response.Refusal.of(
+                                ErrorCode.INVALID_REQUEST,
+                                "node '" + node + "' is not a member in epoch " + topology.getEpoch()));
+                    } else {
+                        callNode(node, request, timeoutNanos - (dispatcher.getNanos() - startNanos), callback);
+                    }
+                },
+                failure -> callback.accept(createRefusal(failure)));
+    }
+
+    /** Converts a response that is not the expected result. */
+    static ArcstoreException createFailure(Response response) {
+        return response instanceof Response.Refusal refusal
+                ? new ArcstoreException(refusal.code(), refusal.message())
+                : new ArcstoreException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "unexpected response " + response.getClass().getSimpleName());
+    }
+
+    private static Response.Refusal createRefusal(ArcstoreException failure) {
+        return Response.Refusal.of(failure.getCode(), String.valueOf(failure.getMessage()));
+    }
+
+    private RootDepths getRootDepths() {
+        return table.getTopology().getSettings().rootDepths();
+    }
+
+    /** Obtains a topology, then passes what {@code compiler} returns, and the remaining timeout, to {@code runner}. */
+    private <T> void compileAndRun(
+            Supplier<T> compiler, long timeoutNanos, Consumer<ArcstoreException> onFailure, ObjLongConsumer<T> runner) {
+        if (table.findTopology() == null) {
+            long startNanos = dispatcher.getNanos();
+            fetchTopology(
+                    timeoutNanos,
+                    topology -> compileAndRun(
+                            compiler, timeoutNanos - (dispatcher.getNanos() - startNanos), onFailure, runner),
+                    onFailure);
+            return;
+        }
+        T plan;
+        try {
+            plan = compiler.get();
+        } catch (ArcstoreException invalid) {
+            onFailure.accept(invalid);
+            return;
+        }
+        runner.accept(plan, timeoutNanos);
+    }
+
+    private void startRead(
+            ReadPlan plan, long timeoutNanos, Consumer<Page> onSuccess, Consumer<ArcstoreException> onFailure) {
+        if (plan.scans().isEmpty()) {
+            onSuccess.accept(new Page(table.getEpoch(), List.of(), plan.createResults(List.of())));
+            return;
+        }
+        Supplier<Arc> arcFinder = () -> {
+            Arc enclosing = table.findEnclosing(plan.scans(), Scan::interval);
+            return enclosing != null ? enclosing : table.getContaining(plan.root());
+        };
+        dispatcher.start(new IdempotentCall(
+                context,
+                ArcTarget.ANY_OWNER,
+                arcFinder,
+                arc -> new Request.Read(arc.id(), arc.getEpoch(), plan.root(), plan.scans()),
+                timeoutNanos,
+                reply -> {
+                    if (reply.response() instanceof Response.ReadResult result) {
+                        onSuccess.accept(new Page(
+                                result.topologyEpoch(),
+                                mergeNodes(result.nodes(), reply.contactedNodes()),
+                                plan.createResults(result.results())));
+                    } else {
+                        onFailure.accept(createFailure(reply.response()));
+                    }
+                }));
+    }
+
+    private static List<String> mergeNodes(List<String> reported, List<String> contacted) {
+        return reported.containsAll(contacted)
+                ? reported
+                : Stream.concat(reported.stream(), contacted.stream())
+                        .distinct()
+                        .toList();
+    }
+}

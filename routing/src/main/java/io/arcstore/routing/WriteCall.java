@@ -1,0 +1,95 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
+import io.arcstore.protocol.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sender's side of the rules of {@link Request.Write}.
+ *
+ * <p>While {@link #mayBeApplied}, the floor index never rises, a single-arc write stays one, and only a result or a final
+ * refusal is reported. An attempt that was never sent, or whose refusal has arrived, does not count: it had no effect.
+ */
+final class WriteCall extends ArcCall {
+    private static final long NO_ARC = -1;
+
+    private final RequestId id;
+    private final WritePlan plan;
+    private long floorIndex;
+    /** The arc of the previous attempt, to whose log {@link #floorIndex} refers. */
+    private long floorArcId = NO_ARC;
+    /** Never reset, because arcs do not merge. */
+    private boolean isCrossArc;
+
+    WriteCall(RouterContext context, RequestId id, WritePlan plan, long timeoutNanos, Consumer<ArcReply> callback) {
+        super(context, ArcTarget.LEADER, timeoutNanos, callback);
+        this.id = id;
+        this.plan = plan;
+    }
+
+    @Override
+    Arc findArc() {
+        if (!isCrossArc) {
+            Arc arc = mayBeApplied()
+                    ? context.table().getContaining(plan.mutations().get(0).position())
+                    : context.table().findEnclosing(plan.mutations(), Mutation::getInterval);
+            if (arc != null) {
+                return arc;
+            }
+            isCrossArc = true;
+        }
+        return context.table().getContaining(plan.root());
+    }
+
+    @Override
+    Request createRequest(Arc arc) {
+        boolean isRetry = mayBeApplied();
+        if (floorArcId != NO_ARC && floorArcId != arc.id()) {
+            floorIndex = Math.min(floorIndex, arc.firstIndex());
+        } else if (!isRetry) {
+            floorIndex = context.table().getRoute(arc).floorIndex;
+        }
+        floorArcId = arc.id();
+        return new Request.Write(
+                arc.id(), arc.getEpoch(), id, floorIndex, isRetry, isCrossArc, plan.root(), plan.mutations());
+    }
+
+    @Override
+    Response.@Nullable Refusal resolveRefusal(Attempt attempt, Response.Refusal refusal) {
+        Request.Write write = (Request.Write) attempt.request;
+        ErrorCode code = refusal.code();
+        if (code == ErrorCode.SPANS_ARCS && !write.isCrossArc()) {
+            dismissAttempts();
+            selection.clearRefusals();
+            isCrossArc = true;
+            return null;
+        }
+        if (code == ErrorCode.STALE_FLOOR) {
+            return resolveStaleFloor(write, refusal);
+        }
+        boolean isRoutingRefusal = isRetryable(code) || code == ErrorCode.SPANS_ARCS;
+        if (refusal.isFinal() && code != ErrorCode.OUTCOME_UNKNOWN) {
+            return isRoutingRefusal ? Response.Refusal.of(ErrorCode.UNAVAILABLE, refusal.message()) : refusal;
+        }
+        return isRoutingRefusal || mayBeApplied() ? null : refusal;
+    }
+
+    private Response.@Nullable Refusal resolveStaleFloor(Request.Write write, Response.Refusal refusal) {
+        if (write.isRetry() && mayBeApplied()) {
+            return Response.Refusal.of(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "an attempt had no answer, and arc " + write.arcId()
+                            + " no longer records results since floor index " + write.floorIndex());
+        }
+        // The route now has the index of the refusal, which the next attempt takes.
+        if (!mayBeApplied() && refusal.appliedIndex() > write.floorIndex()) {
+            selection.clearRefusals();
+        }
+        return null;
+    }
+}
