@@ -11,10 +11,12 @@ public sealed interface PeerMessage {
     /**
      * Liveness of a node pair, which stands in for the heartbeats of all their arcs.
      *
+     * @param isPeriodic whether the sender shares an arc with the receiver, and so expects heartbeats in return
      * @param isReceiving whether the sender has recently heard from the receiver
      * @param leadershipDigest a hash of the arcs and terms in which the sender leads the receiver
      */
-    record Heartbeat(boolean isReceiving, boolean isDiskHealthy, long leadershipDigest) implements PeerMessage {}
+    record Heartbeat(boolean isPeriodic, boolean isReceiving, NodeHealth health, long leadershipDigest)
+            implements PeerMessage {}
 
     /** Sent when the digest of a heartbeat does not match; answered with {@link LedArcs}. */
     record LeadershipQuery() implements PeerMessage {}
@@ -38,7 +40,12 @@ public sealed interface PeerMessage {
     /** Answers the request with the same {@code after}. Only the first chunk has the encoded arc state in its header. */
     @SuppressWarnings("ArrayRecordComponent")
     record SnapshotChunk(
-            long arcId, long transferId, @Nullable Position after, byte[] header, ScanResult content)
+            long arcId,
+            long transferId,
+            long snapshotIndex,
+            @Nullable Position after,
+            byte[] header,
+            ScanResult content)
             implements PeerMessage {}
 
     /** Asks for a {@link TopologyUpdate}. */

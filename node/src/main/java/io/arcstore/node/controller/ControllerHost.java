@@ -42,7 +42,7 @@ public interface ControllerHost {
     /** Calls a node, possibly this one. The callback runs exactly once: with OUTCOME_UNKNOWN after the timeout. */
     void call(String nodeId, Request request, long timeoutNanos, Consumer<Response> callback);
 
-    /** Like {@link #call}, to the node believed to lead the controller. After a failure, the next call tries another. */
+    /** Like {@link #call}, to the node believed to lead the controller. After a failure, the next call tries another. A topology in the response is adopted. */
     void callController(ControllerRequest request, long timeoutNanos, Consumer<Response> callback);
 
     /** Runs a pure, slow computation on a worker thread. */

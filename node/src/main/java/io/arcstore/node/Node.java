@@ -1,0 +1,279 @@
+package io.arcstore.node;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.core.Counters;
+import io.arcstore.node.core.DeferredTask;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.core.Outbox;
+import io.arcstore.node.core.PeerCalls;
+import io.arcstore.node.core.PeerMonitor;
+import io.arcstore.node.core.TopologyCache;
+import io.arcstore.node.read.ArcScanner;
+import io.arcstore.node.read.ReadConfirmer;
+import io.arcstore.node.read.ReadService;
+import io.arcstore.node.read.Witness;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.LeadershipAudit;
+import io.arcstore.node.replica.ReplicaEnvironment;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.snapshot.SnapshotReceiver;
+import io.arcstore.node.snapshot.SnapshotSender;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.node.store.SharedLog;
+import io.arcstore.node.store.StoredMetadata;
+import io.arcstore.node.topology.ControllerGateway;
+import io.arcstore.node.topology.TopologyService;
+import io.arcstore.node.write.WriteService;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.NodeHealth;
+import io.arcstore.protocol.PeerFrame;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.PeerMessage.Call;
+import io.arcstore.protocol.PeerMessage.CallReply;
+import io.arcstore.protocol.PeerMessage.Consensus;
+import io.arcstore.protocol.PeerMessage.Heartbeat;
+import io.arcstore.protocol.PeerMessage.LeadershipQuery;
+import io.arcstore.protocol.PeerMessage.LedArcs;
+import io.arcstore.protocol.PeerMessage.ReadProbe;
+import io.arcstore.protocol.PeerMessage.ReadProbeReply;
+import io.arcstore.protocol.PeerMessage.SnapshotChunk;
+import io.arcstore.protocol.PeerMessage.SnapshotRequest;
+import io.arcstore.protocol.PeerMessage.TopologyQuery;
+import io.arcstore.protocol.PeerMessage.TopologyUpdate;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scheduler;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One storage node, without any I/O: it wires the parts together and dispatches its inputs to them.
+ *
+ * <p>Inputs only queue effects. Once per iteration of the event loop, {@link #flush} turns them into one log append and
+ * one frame per peer, so batches grow by themselves as the load does.
+ */
+public final class Node implements NodeEndpoint {
+    private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long STOP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final NodePorts ports;
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final LeadershipAudit audit;
+    private final SnapshotSender snapshotSender;
+    private final SnapshotReceiver snapshotReceiver;
+    private final ReadConfirmer confirmer;
+    private final ReadService reads;
+    private final WriteService writes;
+    private final TopologyService topologyService;
+    private final StatusCollector statusCollector;
+    private final ControllerGateway controller;
+    private final Bootstrap bootstrap;
+
+    /** Whether the node has a topology and has opened its replicas. */
+    private boolean isRunning;
+
+    private boolean isStopping;
+
+    public Node(String nodeId, NodeOptions options, NodePorts ports) {
+        this.ports = ports;
+        Scheduler scheduler = ports.scheduler();
+        DeferredTask flushTask = new DeferredTask(scheduler, 0, this::flush);
+        Counters counters = new Counters();
+        BufferedStore store = new BufferedStore(ports.store(), scheduler, options);
+        TopologyCache topology = new TopologyCache(store, ports.transport());
+        Outbox outbox = new Outbox(ports, topology, counters, flushTask);
+        PeerMonitor peers = new PeerMonitor(scheduler, outbox, options.demotionNanos());
+        PeerCalls calls = new PeerCalls(nodeId, ports, outbox, this::onRequest);
+        context = new NodeContext(
+                nodeId,
+                options,
+                scheduler,
+                ports.random(),
+                counters,
+                store,
+                new SharedLog(ports.log(), scheduler, flushTask),
+                topology,
+                outbox,
+                peers,
+                calls);
+        replicas = new ReplicaSet(context, new Environment());
+        audit = new LeadershipAudit(context, replicas);
+        snapshotSender = new SnapshotSender(context, replicas);
+        snapshotReceiver = new SnapshotReceiver(context, replicas);
+        confirmer = new ReadConfirmer(context);
+        reads = new ReadService(
+                context,
+                replicas,
+                confirmer,
+                new ArcScanner(context),
+                (read, responder) ->
+                        responder.accept(Response.Refusal.of(ErrorCode.UNAVAILABLE, "the read spans arcs")));
+        writes = new WriteService(context, replicas);
+        topologyService = new TopologyService(context, replicas);
+        statusCollector = new StatusCollector(context, replicas, snapshotSender, snapshotReceiver);
+        controller =
+                new ControllerGateway(context, replicas, topologyService, confirmer, statusCollector::collectStatus);
+        bootstrap = new Bootstrap(context, replicas, this::startRunning);
+        peers.setListener(replicas::onPeerChanged);
+        topology.addListener(replicas::onTopologyChanged);
+    }
+
+    @Override
+    public void start() {
+        StoredMetadata metadata = new StoredMetadata(ports.store());
+        context.topology().load(metadata);
+        replicas.load(metadata);
+        if (getTopology() != null) {
+            startRunning();
+        }
+    }
+
+    @Override
+    public void onRequest(Request request, Consumer<Response> responder) {
+        switch (request) {
+            case Request.GetNodeStatus ignored -> responder.accept(statusCollector.collectStatus());
+            case Request.Initialize initialize -> bootstrap.initialize(initialize.topology(), responder);
+            case Request any
+            when !isRunning ->
+                responder.accept(Response.Refusal.of(
+                        ErrorCode.NOT_OWNER, "node " + context.nodeId() + " belongs to no cluster yet"));
+            case Request.Read read -> reads.onRead(read, responder);
+            case Request.Write write -> writes.onWrite(write, responder);
+            case Request.GetTopology get ->
+                responder.accept(
+                        new Response.TopologyResult(context.topology().get().getDeltaSince(get.baseEpoch())));
+            case Request.DeclareNodesLost declare -> {
+                replicas.declareNodesLost(declare.nodeIds());
+                responder.accept(new Response.Done());
+            }
+            case ControllerRequest controllerRequest -> controller.onRequest(controllerRequest, responder);
+        }
+    }
+
+    @Override
+    public void onPeerFrame(String peerId, PeerFrame frame) {
+        if (!isRunning || !frame.clusterId().equals(context.topology().get().getClusterId())) {
+            return;
+        }
+        context.peers().onFrame(peerId, frame.incarnation());
+        for (PeerMessage message : frame.messages()) {
+            onPeerMessage(peerId, message);
+        }
+        topologyService.onPeerEpoch(peerId, frame.epoch());
+    }
+
+    @Override
+    public void onPeerDisconnected(String peerId) {
+        if (isRunning) {
+            context.peers().onDisconnected(peerId);
+            confirmer.onDisconnected(peerId);
+            context.calls().onDisconnected(peerId);
+        }
+    }
+
+    @Override
+    public @Nullable Topology getTopology() {
+        return context.topology().find();
+    }
+
+    @Override
+    public void adoptTopology(TopologyDelta delta) {
+        boolean isJoining = getTopology() == null;
+        context.topology().adopt(delta);
+        if (isJoining && getTopology() != null) {
+            startRunning();
+        }
+    }
+
+    @Override
+    public void prepareToStop(Runnable onStopped) {
+        isStopping = true;
+        if (isRunning) {
+            sendHeartbeats();
+        }
+        awaitHandover(context.getNanos() + STOP_TIMEOUT_NANOS, onStopped);
+    }
+
+    private void onPeerMessage(String peerId, PeerMessage message) {
+        switch (message) {
+            case ReadProbe probe -> Witness.answerProbe(context, replicas, peerId, probe);
+            case ReadProbeReply reply -> confirmer.onReply(peerId, reply);
+            case Consensus consensus -> replicas.onMessage(peerId, consensus);
+            case Heartbeat heartbeat -> {
+                context.peers().onHeartbeat(peerId, heartbeat);
+                audit.onHeartbeat(peerId, heartbeat);
+            }
+            case LeadershipQuery ignored -> audit.onQuery(peerId);
+            case LedArcs ledArcs -> audit.onLedArcs(peerId, ledArcs);
+            case SnapshotRequest request -> snapshotSender.onRequest(peerId, request);
+            case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
+            case TopologyQuery query -> topologyService.onQuery(peerId, query);
+            case TopologyUpdate update -> context.topology().adopt(update.delta());
+            case Call call -> context.calls().onCall(peerId, call);
+            case CallReply reply -> context.calls().onReply(reply);
+        }
+    }
+
+    private void startRunning() {
+        isRunning = true;
+        controller.start();
+        runPeriodicWork();
+    }
+
+    private void runPeriodicWork() {
+        context.scheduler().schedule(PeerMonitor.HEARTBEAT_INTERVAL_NANOS, this::runPeriodicWork);
+        sendHeartbeats();
+        replicas.runMaintenance();
+        snapshotSender.closeIdleTransfers();
+        snapshotReceiver.runTimeouts();
+        controller.runMaintenance();
+    }
+
+    private void sendHeartbeats() {
+        NodeHealth health =
+                new NodeHealth(context.log().isStalled(), context.log().isDiskFull(), isStopping);
+        if (!health.equals(context.peers().getOwnHealth())) {
+            replicas.getAll().forEach(ArcReplica::markDirty);
+        }
+        context.peers().sendHeartbeats(audit.computeDigests(), health);
+    }
+
+    private void flush() {
+        replicas.processDirtyReplicas();
+        confirmer.flush();
+        context.log().flush();
+        context.outbox().flush();
+    }
+
+    private void awaitHandover(long deadlineNanos, Runnable onStopped) {
+        boolean isLeading = replicas.getAll().stream()
+                .anyMatch(replica -> replica.getRaft().isLeader()
+                        && !replica.getRaft().getFollowerIds().isEmpty());
+        if (isLeading && context.getNanos() - deadlineNanos < 0) {
+            context.scheduler().schedule(STOP_POLL_NANOS, () -> awaitHandover(deadlineNanos, onStopped));
+        } else {
+            onStopped.run();
+        }
+    }
+
+    private final class Environment implements ReplicaEnvironment {
+        @Override
+        public void requestSnapshot(ArcReplica replica, String leaderId) {
+            snapshotReceiver.requestSnapshot(replica, leaderId);
+        }
+
+        @Override
+        public void confirmTopology(Runnable onCurrent) {
+            topologyService.confirmTopology(onCurrent);
+        }
+
+        @Override
+        public void onReplicaChanged(ArcReplica replica) {
+            controller.onArcChanged(replica.getArcId());
+        }
+    }
+}

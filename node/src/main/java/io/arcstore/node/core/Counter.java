@@ -1,0 +1,39 @@
+package io.arcstore.node.core;
+
+/** The counters of a node. Each is reported under its name in lower case. */
+public enum Counter {
+    /** Read requests received on behalf of a client, refused ones included. */
+    READS,
+    /** Write requests received on behalf of a client, refused ones included. */
+    WRITES,
+    /** Reads for which this node has answered a probe as the witness. */
+    READ_CONFIRMATIONS,
+    /** Mutations that changed documents on any replica of this node. */
+    APPLIED_WRITES,
+    /** Logical bytes received in snapshots. */
+    MIGRATED_BYTES_IN,
+    MIGRATED_BYTES_OUT,
+    CACHE_HITS,
+    CACHE_MISSES,
+    /** Reads confirmed without an established leader on this node. */
+    LEADERLESS_READS,
+    HEDGED_PROBES,
+    REPEATED_PROBES,
+    OVERLOAD_REFUSALS,
+    ROUTE_REFUSALS,
+    DEDUPLICATED_WRITES,
+    LEADERSHIPS_GAINED,
+    MEMBERSHIP_CHANGES,
+    SNAPSHOTS_INSTALLED,
+    SNAPSHOTS_ABORTED,
+    SPLITS,
+    REPLICAS_DELETED,
+    CHECKPOINTS,
+    /** Writes that spanned arcs and that this node coordinated to a decision. */
+    CROSS_ARC_WRITES,
+    /** Reads that spanned arcs and that this node coordinated. */
+    CROSS_ARC_READS,
+    /** Rounds of cross-arc reads that were repeated because a piece changed. */
+    CROSS_ARC_READ_CONFLICTS,
+    PEER_FRAMES_SENT
+}

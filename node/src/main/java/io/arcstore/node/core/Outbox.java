@@ -1,0 +1,80 @@
+package io.arcstore.node.core;
+
+import io.arcstore.model.Topology;
+import io.arcstore.node.NodePorts;
+import io.arcstore.node.port.Transport;
+import io.arcstore.protocol.PeerFrame;
+import io.arcstore.protocol.PeerMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Collects the messages of one iteration of the event loop into one frame per peer. */
+public final class Outbox {
+    /** A frame is sent at once when its bulk data reaches this size, which keeps it below the limit of the transport. */
+    private static final long MAX_FRAME_PAYLOAD_BYTES = 4 << 20;
+
+    private final Transport transport;
+    private final TopologyCache topology;
+    private final Counters counters;
+    private final long incarnation;
+    private final DeferredTask flushTask;
+    private final Map<String, PendingFrame> frames = new LinkedHashMap<>();
+
+    private static final class PendingFrame {
+        final List<PeerMessage> messages = new ArrayList<>();
+        long payloadBytes;
+    }
+
+    /** {@code flushTask} must call {@link #flush}, after every other part of the node has added its messages. */
+    public Outbox(NodePorts ports, TopologyCache topology, Counters counters, DeferredTask flushTask) {
+        this.transport = ports.transport();
+        this.incarnation = ports.random().nextLong(1, Long.MAX_VALUE);
+        this.topology = topology;
+        this.counters = counters;
+        this.flushTask = flushTask;
+    }
+
+    public void send(String peerId, PeerMessage message) {
+        send(peerId, message, 0);
+    }
+
+    /** Sends a message that carries about {@code payloadBytes} of documents or log entries. */
+    public void send(String peerId, PeerMessage message, long payloadBytes) {
+        PendingFrame frame = frames.computeIfAbsent(peerId, ignored -> new PendingFrame());
+        frame.messages.add(message);
+        frame.payloadBytes += payloadBytes;
+        if (frame.payloadBytes >= MAX_FRAME_PAYLOAD_BYTES) {
+            frames.remove(peerId);
+            transmit(peerId, frame);
+        } else {
+            flushTask.request();
+        }
+    }
+
+    /** Sends a message of any size in a frame that ends with it. */
+    public void sendLarge(String peerId, PeerMessage message) {
+        send(peerId, message, MAX_FRAME_PAYLOAD_BYTES);
+    }
+
+    /** Returns whether a frame goes to {@code peerId} in this iteration anyway. */
+    public boolean hasMessagesFor(String peerId) {
+        return frames.containsKey(peerId);
+    }
+
+    public void requestFlush() {
+        flushTask.request();
+    }
+
+    public void flush() {
+        frames.forEach(this::transmit);
+        frames.clear();
+    }
+
+    private void transmit(String peerId, PendingFrame frame) {
+        counters.increment(Counter.PEER_FRAMES_SENT);
+        Topology current = topology.get();
+        transport.send(peerId, new PeerFrame(current.getClusterId(), incarnation, current.getEpoch(), frame.messages));
+    }
+}

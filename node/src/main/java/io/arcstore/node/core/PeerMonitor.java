@@ -1,0 +1,176 @@
+package io.arcstore.node.core;
+
+import io.arcstore.protocol.NodeHealth;
+import io.arcstore.protocol.PeerMessage.Heartbeat;
+import io.arcstore.protocol.Scheduler;
+import io.arcstore.raft.PeerState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks liveness per node pair. A peer is reachable while frames flow in both directions and its disk makes progress.
+ * A reset connection makes it unreachable at once, and silence after {@link #SILENCE_TIMEOUT_NANOS}.
+ */
+public final class PeerMonitor {
+    /** How often the owner calls {@link #sendHeartbeats}. */
+    public static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+    /** How long a peer is reachable before it is given leaderships, so that a flapping node is not. */
+    private static final long STABLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
+
+    private final Scheduler scheduler;
+    private final Outbox outbox;
+    private final long demotionNanos;
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private BiConsumer<String, Boolean> listener = (peerId, hasRestarted) -> {};
+    private NodeHealth ownHealth = NodeHealth.HEALTHY;
+    private long lastRoundNanos;
+
+    private static final class Peer {
+        final String id;
+        PeerState state = PeerState.UNREACHABLE;
+        NodeHealth health = NodeHealth.HEALTHY;
+        long reachabilityChangeNanos;
+        long lastFrameNanos;
+        long incarnation;
+        long leadershipDigest;
+        boolean isSharingArc;
+        boolean isHeard;
+        boolean isHearingThisNode;
+
+        Peer(String id, long nowNanos) {
+            this.id = id;
+            this.reachabilityChangeNanos = nowNanos;
+        }
+    }
+
+    public PeerMonitor(Scheduler scheduler, Outbox outbox, long demotionNanos) {
+        this.scheduler = scheduler;
+        this.outbox = outbox;
+        this.demotionNanos = demotionNanos;
+    }
+
+    /** Sets the listener for each change of a {@link PeerState}; its second argument says whether the peer has restarted. */
+    public void setListener(BiConsumer<String, Boolean> newListener) {
+        listener = newListener;
+    }
+
+    public PeerState getState(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer == null ? PeerState.UNREACHABLE : peer.state;
+    }
+
+    public NodeHealth getOwnHealth() {
+        return ownHealth;
+    }
+
+    public boolean isDiskFull(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer != null && peer.state.isReachable() && peer.health.isDiskFull();
+    }
+
+    /**
+     * Sends a heartbeat to each peer that shares an arc, and runs the timeouts.
+     *
+     * @param leadershipDigests the digest for each such peer
+     */
+    public void sendHeartbeats(Map<String, Long> leadershipDigests, NodeHealth health) {
+        long nowNanos = scheduler.getNanos();
+        // After a pause of this process, the frames that the peers sent meanwhile are still unread.
+        boolean wasPaused = nowNanos - lastRoundNanos > 2 * HEARTBEAT_INTERVAL_NANOS;
+        lastRoundNanos = nowNanos;
+        ownHealth = health;
+        leadershipDigests.keySet().forEach(this::getPeer);
+        for (Peer peer : List.copyOf(peers.values())) {
+            if (wasPaused) {
+                peer.lastFrameNanos = nowNanos;
+            }
+            peer.isHeard &= nowNanos - peer.lastFrameNanos < SILENCE_TIMEOUT_NANOS;
+            if (leadershipDigests.containsKey(peer.id) && !peer.isSharingArc) {
+                peer.reachabilityChangeNanos = nowNanos;
+            }
+            peer.isSharingArc = leadershipDigests.containsKey(peer.id);
+            peer.leadershipDigest = leadershipDigests.getOrDefault(peer.id, 0L);
+            updateState(peer, false);
+            if (peer.isSharingArc) {
+                sendHeartbeat(peer);
+            }
+        }
+    }
+
+    public void onFrame(String peerId, long incarnation) {
+        Peer peer = getPeer(peerId);
+        peer.lastFrameNanos = scheduler.getNanos();
+        boolean hasRestarted = peer.incarnation != 0 && peer.incarnation != incarnation;
+        peer.incarnation = incarnation;
+        if (hasRestarted) {
+            peer.isHearingThisNode = false;
+        }
+        if (!peer.isHeard || hasRestarted) {
+            peer.isHeard = true;
+            updateState(peer, hasRestarted);
+            sendHeartbeat(peer);
+        }
+    }
+
+    public void onHeartbeat(String peerId, Heartbeat heartbeat) {
+        Peer peer = getPeer(peerId);
+        peer.isHearingThisNode = heartbeat.isReceiving();
+        peer.health = heartbeat.health();
+        updateState(peer, false);
+        if (heartbeat.isPeriodic() && !peer.isSharingArc) {
+            sendHeartbeat(peer);
+        }
+    }
+
+    public void onDisconnected(String peerId) {
+        Peer peer = getPeer(peerId);
+        peer.isHeard = false;
+        updateState(peer, false);
+    }
+
+    private Peer getPeer(String peerId) {
+        Peer peer = peers.get(peerId);
+        if (peer == null) {
+            peer = new Peer(peerId, scheduler.getNanos());
+            peers.put(peerId, peer);
+        }
+        return peer;
+    }
+
+    private void sendHeartbeat(Peer peer) {
+        outbox.send(peer.id, new Heartbeat(peer.isSharingArc, peer.isHeard, ownHealth, peer.leadershipDigest));
+    }
+
+    private void updateState(Peer peer, boolean hasRestarted) {
+        long nowNanos = scheduler.getNanos();
+        boolean isReachable = peer.isHeard && peer.isHearingThisNode && !peer.health.isDiskStalled();
+        if (isReachable != peer.state.isReachable()) {
+            peer.reachabilityChangeNanos = nowNanos;
+            if (peer.isSharingArc) {
+                LOGGER.info("peer {} is {}", peer.id, isReachable ? "reachable" : "unreachable");
+            }
+        }
+        long ageNanos = nowNanos - peer.reachabilityChangeNanos;
+        PeerState state;
+        if (isReachable) {
+            state = ageNanos >= STABLE_AFTER_NANOS && !peer.health.isStopping()
+                    ? PeerState.STABLE
+                    : PeerState.REACHABLE;
+        } else {
+            state = ageNanos >= demotionNanos && peer.isSharingArc ? PeerState.DEMOTABLE : PeerState.UNREACHABLE;
+        }
+        if (state != peer.state || hasRestarted) {
+            peer.state = state;
+            listener.accept(peer.id, hasRestarted);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.arcstore.node.core;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.port.Transport;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.node.store.MetadataKind;
+import io.arcstore.node.store.StoredMetadata;
+import io.arcstore.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest committed topology that this node has seen. It is stored before anything that depends on it, in the same
+ * ordered store, so after a crash it is never older than the replicas.
+ */
+public final class TopologyCache {
+    private final BufferedStore store;
+    private final Transport transport;
+    private final List<Consumer<TopologyDelta>> listeners = new ArrayList<>();
+    private @Nullable Topology topology;
+
+    public TopologyCache(BufferedStore store, Transport transport) {
+        this.store = store;
+        this.transport = transport;
+    }
+
+    /** Encodes everything of {@code whole} except its placements. */
+    public static byte[] encodeHeader(Topology whole) {
+        return Codec.of(TopologyDelta.class)
+                .encode(new TopologyDelta(whole.getClusterId(), 0, whole.getEpoch(), whole.getCluster(), List.of()));
+    }
+
+    public static byte[] encodePlacement(Placement placement) {
+        return Codec.of(Placement.class).encode(placement);
+    }
+
+    /** Decodes a whole topology from its encoded header, followed by its encoded placements. */
+    public static TopologyDelta decodeTopology(List<byte[]> values) {
+        TopologyDelta header = Codec.of(TopologyDelta.class).decode(values.getFirst());
+        List<Placement> placements =
+                values.stream().skip(1).map(Codec.of(Placement.class)::decode).toList();
+        return new TopologyDelta(header.clusterId(), 0, header.epoch(), header.cluster(), placements);
+    }
+
+    public void load(StoredMetadata metadata) {
+        List<byte[]> values = metadata.getValues(MetadataKind.TOPOLOGY);
+        if (!values.isEmpty()) {
+            topology = Topology.create(decodeTopology(values));
+            publishAddresses();
+        }
+    }
+
+    /** Adds a listener that receives each delta after it is adopted. */
+    public void addListener(Consumer<TopologyDelta> listener) {
+        listeners.add(listener);
+    }
+
+    public @Nullable Topology find() {
+        return topology;
+    }
+
+    public Topology get() {
+        return Objects.requireNonNull(topology, "the node belongs to no cluster");
+    }
+
+    /** Adopts {@code delta} if it applies to the current topology. */
+    public void adopt(TopologyDelta delta) {
+        if (topology == null ? delta.baseEpoch() != 0 : !topology.canApply(delta)) {
+            return;
+        }
+        topology = topology == null ? Topology.create(delta) : topology.apply(delta);
+        store.putMetadata(MetadataKind.TOPOLOGY.createKey(0, 0), encodeHeader(topology));
+        for (Placement placement : delta.placements()) {
+            store.putMetadata(MetadataKind.TOPOLOGY.createKey(placement.arc().id(), 1), encodePlacement(placement));
+        }
+        if (delta.placements().stream().anyMatch(placement -> placement.arc().id() == Arc.CONTROLLER_ID)) {
+            // After a power cut, the controller recovers by the owners in this topology, and nobody can correct them.
+            store.flush(() -> {});
+        }
+        if (delta.cluster() != null) {
+            publishAddresses();
+        }
+        listeners.forEach(listener -> listener.accept(delta));
+    }
+
+    private void publishAddresses() {
+        get().getCluster().members().forEach(member -> transport.setAddress(member.id(), member.address()));
+    }
+}

@@ -1,0 +1,70 @@
+package io.arcstore.node.read;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Position;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.node.store.Keyspace;
+import io.arcstore.node.store.ScanExecutor;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanResult;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs scans against the applied state of one arc, from the cache if it can. */
+public final class ArcScanner {
+    private static final int MAX_STORE_READS = 2048;
+
+    private final NodeContext context;
+    private int storeReadCount;
+
+    public ArcScanner(NodeContext context) {
+        this.context = context;
+    }
+
+    /**
+     * Runs scans that lie in the interval of the arc and, if {@code root} is given, in its subtree. The results are of
+     * the state now or later. The caller must check that the replica has kept its machine and extent until the callback.
+     *
+     * @return false, without a callback, if too many reads of the store are in progress
+     */
+    public boolean scan(
+            ArcStateMachine machine, @Nullable Position root, List<Scan> scans, Consumer<List<ScanResult>> callback) {
+        Keyspace keyspace = machine.getKeyspace();
+        List<ScanResult> cached = root == null ? null : context.store().scanCache(keyspace, root.getRootHash(), scans);
+        if (cached != null) {
+            context.counters().increment(Counter.CACHE_HITS);
+            callback.accept(cached);
+            return true;
+        }
+        if (storeReadCount >= MAX_STORE_READS) {
+            return false;
+        }
+        storeReadCount++;
+        Consumer<List<ScanResult>> onRead = results -> {
+            storeReadCount--;
+            callback.accept(results);
+        };
+        if (root == null) {
+            context.store()
+                    .readSnapshot(
+                            view -> ScanExecutor.runScans(view, keyspace.lane(), scans, BufferedStore.MAX_SCAN_BYTES),
+                            onRead);
+        } else {
+            context.counters().increment(Counter.CACHE_MISSES);
+            context.store().scanRoot(keyspace, root.getRootHash(), scans, onRead);
+        }
+        return true;
+    }
+
+    /** Returns the parts of {@code scans} that lie in the interval of {@code arc}. */
+    public static List<Scan> clipScans(List<Scan> scans, Arc arc) {
+        return scans.stream()
+                .map(scan ->
+                        scan.withInterval(scan.interval().intersect(arc.extent().interval())))
+                .toList();
+    }
+}

@@ -1,0 +1,65 @@
+package io.arcstore.node.read;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.Membership;
+import io.arcstore.raft.Voter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until the applied state of a replica includes every write to one root that was committed before the barrier was
+ * created. Subclasses say what happens then.
+ *
+ * <p>An established leader needs its commit index of that moment, and a quorum whose terms are not higher afterwards. Any
+ * other voter needs the highest index that affects the root in the logs of a quorum, since every committed entry is in
+ * one of them. It counts that quorum by its applied membership: a later membership is itself an affecting entry, after
+ * which the barrier starts again.
+ */
+public abstract class ReadBarrier {
+    final ArcReplica replica;
+    final long rootHash;
+    final long deadlineNanos;
+    /** This node, then each node that was probed. */
+    final List<String> nodes = new ArrayList<>(2);
+    /** The instances that have confirmed the current attempt. */
+    final List<Voter> confirmedVoters = new ArrayList<>(2);
+    /** The nodes that were probed in the current attempt and have not declined. */
+    final List<String> pendingNodes = new ArrayList<>(2);
+
+    final List<String> declinedNodes = new ArrayList<>(0);
+    /** Increases when an attempt ends, so that late answers to it are ignored. */
+    int attempt;
+
+    @Nullable
+    Membership membership;
+    /** The term of an attempt by an established leader, or 0. */
+    long leaderTerm;
+
+    long changeCount;
+    long requiredIndex;
+
+    /** {@code rootHash} may be {@link Entry#ALL_KEYS}, for a read of the whole arc. */
+    protected ReadBarrier(ArcReplica replica, long rootHash, long deadlineNanos) {
+        this.replica = replica;
+        this.rootHash = rootHash;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    /** The state of {@code machine}, now or at any later time, may be read. No transaction locks the root now. */
+    protected abstract void onPassed(ArcStateMachine machine);
+
+    /** {@code code} is NOT_OWNER, OVERLOADED or UNAVAILABLE. */
+    protected abstract void onFailed(ErrorCode code, String reason);
+
+    protected final ArcReplica getReplica() {
+        return replica;
+    }
+
+    protected final List<String> getNodes() {
+        return nodes;
+    }
+}

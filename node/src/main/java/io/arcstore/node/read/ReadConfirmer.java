@@ -1,0 +1,321 @@
+package io.arcstore.node.read;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.DeferredTask;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.PeerMessage.ReadProbe;
+import io.arcstore.protocol.PeerMessage.ReadProbeReply;
+import io.arcstore.protocol.ProbeAnswer;
+import io.arcstore.protocol.ProbeQuery;
+import io.arcstore.raft.Membership;
+import io.arcstore.raft.RaftLog;
+import io.arcstore.raft.Replica;
+import io.arcstore.raft.Voter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Takes {@link ReadBarrier}s through their probes. The probes of one iteration of the event loop share one message per
+ * witness. A witness that is late is avoided until it answers, and its barriers are hedged to the other voters.
+ */
+public final class ReadConfirmer {
+    /** The time after which a barrier fails, so that its client tries elsewhere. */
+    public static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** How long a barrier waits for entries, which may never commit, before it probes again. */
+    private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+    private static final int MAX_PROBING_BARRIERS = 16_384;
+
+    private final NodeContext context;
+    private final DeferredTask sweepTask;
+    private final Map<String, Round> openRounds = new LinkedHashMap<>();
+    private final Map<Long, Round> sentRounds = new LinkedHashMap<>();
+    /** For each slow witness, its round that is overdue. */
+    private final Map<String, Round> overdueRounds = new HashMap<>();
+    /** Starts at a random value, so that a reply to an earlier incarnation matches no round. */
+    private long nextRoundId;
+
+    private int probingCount;
+
+    private record Probe(ReadBarrier barrier, int attempt) {
+        boolean isCurrent() {
+            return barrier.attempt == attempt;
+        }
+    }
+
+    private static final class Round {
+        final String witnessId;
+        final List<Probe> probes = new ArrayList<>();
+        final List<ProbeQuery> queries = new ArrayList<>();
+        long sentNanos;
+        boolean isHedged;
+
+        Round(String witnessId) {
+            this.witnessId = witnessId;
+        }
+    }
+
+    public ReadConfirmer(NodeContext context) {
+        this.context = context;
+        this.sweepTask = new DeferredTask(context.scheduler(), SWEEP_NANOS, this::sweep);
+        this.nextRoundId = context.random().nextLong(Long.MAX_VALUE / 2);
+    }
+
+    /** Starts a barrier, or starts it again after it has passed. It ends with exactly one callback, perhaps at once. */
+    public void confirm(ReadBarrier barrier) {
+        if (probingCount >= MAX_PROBING_BARRIERS) {
+            barrier.onFailed(ErrorCode.OVERLOADED, "has too many reads in progress for");
+        } else {
+            startAttempt(barrier);
+        }
+    }
+
+    /** Sends the probes of this iteration. */
+    public void flush() {
+        if (openRounds.isEmpty()) {
+            return;
+        }
+        long nowNanos = context.getNanos();
+        for (Round round : openRounds.values()) {
+            round.sentNanos = nowNanos;
+            sentRounds.put(nextRoundId, round);
+            context.outbox().send(round.witnessId, new ReadProbe(nextRoundId++, round.queries));
+        }
+        openRounds.clear();
+        sweepTask.request();
+    }
+
+    public void onReply(String witnessId, ReadProbeReply reply) {
+        Round round = sentRounds.get(reply.round());
+        if (round == null || !round.witnessId.equals(witnessId)) {
+            return;
+        }
+        sentRounds.remove(reply.round());
+        overdueRounds.remove(witnessId);
+        for (int index = 0; index < round.probes.size(); index++) {
+            Probe probe = round.probes.get(index);
+            if (probe.isCurrent()) {
+                onAnswer(probe.barrier(), witnessId, reply.answers().get(index));
+            }
+        }
+    }
+
+    public void onDisconnected(String witnessId) {
+        endRounds(round -> round.witnessId.equals(witnessId));
+    }
+
+    private void startAttempt(ReadBarrier barrier) {
+        Replica raft = barrier.replica.getRaft();
+        ArcStateMachine machine = barrier.replica.findMachine();
+        if (machine == null
+                || !(raft.isEstablishedLeader() || machine.getMembership().hasVoter(raft.getSelf()))) {
+            barrier.onFailed(ErrorCode.NOT_OWNER, "has no voting replica of");
+            return;
+        }
+        if (barrier.nodes.isEmpty()) {
+            barrier.nodes.add(context.nodeId());
+        } else if (context.getNanos() - barrier.deadlineNanos >= 0) {
+            barrier.onFailed(ErrorCode.UNAVAILABLE, "could not confirm the read with a majority of");
+            return;
+        } else {
+            context.counters().increment(Counter.REPEATED_PROBES);
+        }
+        if (raft.isEstablishedLeader()) {
+            barrier.leaderTerm = raft.getTerm();
+            barrier.membership = raft.getLog().getMembership();
+            barrier.requiredIndex = raft.getLog().getCommitIndex();
+        } else {
+            context.counters().increment(Counter.LEADERLESS_READS);
+            barrier.leaderTerm = 0;
+            barrier.membership = machine.getMembership();
+            barrier.changeCount = machine.getChangeCount();
+            barrier.requiredIndex = raft.getLog()
+                    .findLastAffecting(barrier.rootHash, machine.getAppliedIndex(), Witness.MAX_SCANNED_ENTRIES);
+        }
+        barrier.pendingNodes.clear();
+        barrier.declinedNodes.clear();
+        barrier.confirmedVoters.clear();
+        barrier.confirmedVoters.add(raft.getSelf());
+        probingCount++;
+        advance(barrier);
+    }
+
+    /** Ends the probing if a quorum has confirmed; else probes as many more witnesses as a quorum needs. */
+    private void advance(ReadBarrier barrier) {
+        Membership membership = Objects.requireNonNull(barrier.membership);
+        if (membership.hasQuorum(barrier.confirmedVoters::contains)) {
+            endAttempt(barrier);
+            awaitEntries(barrier);
+            return;
+        }
+        while (!membership.hasQuorum(
+                seat -> barrier.confirmedVoters.contains(seat) || barrier.pendingNodes.contains(seat.nodeId()))) {
+            if (!probeBestWitness(barrier, membership)) {
+                endAttempt(barrier);
+                barrier.replica.await(() -> false, context.getNanos() + SWEEP_NANOS, () -> startAttempt(barrier));
+                return;
+            }
+        }
+    }
+
+    /** Probes one more node, and returns false if there is none left. */
+    private boolean probeBestWitness(ReadBarrier barrier, Membership membership) {
+        String bestId = null;
+        int bestScore = -1;
+        int voterCount = membership.voters().size();
+        for (int index = 0; index < voterCount + membership.outgoing().size(); index++) {
+            Voter seat = index < voterCount
+                    ? membership.voters().get(index)
+                    : membership.outgoing().get(index - voterCount);
+            int score = getWitnessScore(barrier, seat);
+            if (score > bestScore) {
+                bestId = seat.nodeId();
+                bestScore = score;
+            }
+        }
+        if (bestId == null) {
+            return false;
+        }
+        ArcStateMachine machine = barrier.replica.findMachine();
+        long appliedIndex = barrier.leaderTerm != 0 ? Long.MAX_VALUE : machine == null ? 0 : machine.getAppliedIndex();
+        Round round = openRounds.computeIfAbsent(bestId, Round::new);
+        round.probes.add(new Probe(barrier, barrier.attempt));
+        round.queries.add(new ProbeQuery(barrier.replica.getArcId(), barrier.rootHash, appliedIndex));
+        barrier.pendingNodes.add(bestId);
+        if (!barrier.nodes.contains(bestId)) {
+            barrier.nodes.add(bestId);
+        }
+        context.outbox().requestFlush();
+        return true;
+    }
+
+    /** Prefers a responsive witness, then one that gets a frame anyway. A seat that cannot be probed scores -1. */
+    private int getWitnessScore(ReadBarrier barrier, Voter seat) {
+        String nodeId = seat.nodeId();
+        if (seat.isVacant()
+                || nodeId.equals(context.nodeId())
+                || barrier.pendingNodes.contains(nodeId)
+                || barrier.declinedNodes.contains(nodeId)) {
+            return -1;
+        }
+        if (!context.peers().getState(nodeId).isReachable()) {
+            return 0;
+        }
+        if (overdueRounds.containsKey(nodeId)) {
+            return 1;
+        }
+        return openRounds.containsKey(nodeId) || context.outbox().hasMessagesFor(nodeId) ? 3 : 2;
+    }
+
+    private void onAnswer(ReadBarrier barrier, String witnessId, ProbeAnswer answer) {
+        Replica raft = barrier.replica.getRaft();
+        if (barrier.leaderTerm != 0 && answer.term() > barrier.leaderTerm) {
+            raft.observeTerm(answer.term());
+            barrier.replica.markDirty();
+            endAttempt(barrier);
+            startAttempt(barrier);
+            return;
+        }
+        Voter witness = new Voter(witnessId, answer.token());
+        if (!witness.isVacant() && Objects.requireNonNull(barrier.membership).hasVoter(witness)) {
+            barrier.confirmedVoters.add(witness);
+            barrier.requiredIndex = Math.max(barrier.requiredIndex, answer.requiredIndex());
+            if (answer.commitIndex() > raft.getLog().getCommitIndex() && answer.commitTerm() != RaftLog.UNKNOWN_TERM) {
+                raft.observeCommit(answer.commitIndex(), answer.commitTerm());
+                barrier.replica.markDirty();
+            }
+        }
+        onWitnessDone(barrier, witnessId);
+    }
+
+    private void onWitnessDone(ReadBarrier barrier, String witnessId) {
+        barrier.pendingNodes.remove(witnessId);
+        barrier.declinedNodes.add(witnessId);
+        advance(barrier);
+    }
+
+    private void endAttempt(ReadBarrier barrier) {
+        barrier.attempt++;
+        probingCount--;
+    }
+
+    private void awaitEntries(ReadBarrier barrier) {
+        if (isApplied(barrier)) {
+            completeAttempt(barrier);
+        } else if (barrier.replica.isOverloaded()) {
+            barrier.onFailed(ErrorCode.OVERLOADED, "has too many reads waiting for");
+        } else {
+            long deadlineNanos = barrier.leaderTerm != 0 ? barrier.deadlineNanos : context.getNanos() + REPROBE_NANOS;
+            barrier.replica.await(() -> isApplied(barrier), deadlineNanos, () -> completeAttempt(barrier));
+        }
+    }
+
+    private void completeAttempt(ReadBarrier barrier) {
+        ArcStateMachine machine = barrier.replica.findMachine();
+        if (machine != null
+                && isApplied(barrier)
+                && (barrier.leaderTerm != 0
+                        || (machine.getChangeCount() == barrier.changeCount
+                                && machine.getMembership().equals(barrier.membership)))) {
+            barrier.onPassed(machine);
+        } else {
+            startAttempt(barrier);
+        }
+    }
+
+    private static boolean isApplied(ReadBarrier barrier) {
+        ArcStateMachine machine = barrier.replica.findMachine();
+        return machine != null
+                && machine.getAppliedIndex() >= barrier.requiredIndex
+                && !machine.getTransactions().isLocked(barrier.rootHash);
+    }
+
+    private void sweep() {
+        long nowNanos = context.getNanos();
+        for (Round round : sentRounds.values()) {
+            if (!round.isHedged && nowNanos - round.sentNanos >= HEDGE_NANOS) {
+                hedge(round);
+            }
+        }
+        endRounds(round -> nowNanos - round.sentNanos >= TIMEOUT_NANOS / 2);
+        if (!sentRounds.isEmpty()) {
+            sweepTask.request();
+        }
+    }
+
+    private void hedge(Round round) {
+        round.isHedged = true;
+        overdueRounds.put(round.witnessId, round);
+        for (Probe probe : round.probes) {
+            if (probe.isCurrent()
+                    && probeBestWitness(probe.barrier(), Objects.requireNonNull(probe.barrier().membership))) {
+                context.counters().increment(Counter.HEDGED_PROBES);
+            }
+        }
+    }
+
+    /** Gives up on the rounds that satisfy {@code predicate}. */
+    private void endRounds(Predicate<Round> predicate) {
+        List<Round> ended = sentRounds.values().stream().filter(predicate).toList();
+        sentRounds.values().removeIf(predicate);
+        for (Round round : ended) {
+            overdueRounds.remove(round.witnessId, round);
+            for (Probe probe : round.probes) {
+                if (probe.isCurrent()) {
+                    onWitnessDone(probe.barrier(), round.witnessId);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package io.arcstore.node.read;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Limits;
+import io.arcstore.model.Position;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.Refusals;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanResult;
+import io.arcstore.raft.Entry;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Serves the reads of clients. */
+public final class ReadService {
+    /** A subring is one scan for its own document and one for its descendants. */
+    private static final int MAX_SCANS = 2 * Limits.MAX_SUBRINGS;
+
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final Refusals refusals;
+    private final ReadConfirmer confirmer;
+    private final ArcScanner scanner;
+    private final BiConsumer<Request.Read, Consumer<Response>> crossArcReader;
+
+    /** {@code crossArcReader} serves the reads that span the pieces of a root whose home arc is here. */
+    public ReadService(
+            NodeContext context,
+            ReplicaSet replicas,
+            ReadConfirmer confirmer,
+            ArcScanner scanner,
+            BiConsumer<Request.Read, Consumer<Response>> crossArcReader) {
+        this.context = context;
+        this.replicas = replicas;
+        this.refusals = new Refusals(context, replicas);
+        this.confirmer = confirmer;
+        this.scanner = scanner;
+        this.crossArcReader = crossArcReader;
+    }
+
+    public void onRead(Request.Read read, Consumer<Response> responder) {
+        context.counters().increment(Counter.READS);
+        if (!isValid(read)) {
+            responder.accept(Response.Refusal.of(
+                    ErrorCode.INVALID_REQUEST,
+                    "a read has at most " + MAX_SCANS + " scans, with non-negative limits, inside its root"));
+            return;
+        }
+        ArcReplica replica = replicas.find(read.arcId());
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (replica == null || machine == null) {
+            responder.accept(refusals.createNotOwner(read.arcId(), read.root(), "has no replica of"));
+            return;
+        }
+        PendingRead pending = new PendingRead(replica, read, responder);
+        if (pending.checkRoute(machine.getArc())) {
+            confirmer.confirm(pending);
+        }
+    }
+
+    private static boolean isValid(Request.Read read) {
+        Position root = read.root();
+        for (Scan scan : read.scans()) {
+            Interval interval = scan.interval();
+            if (scan.limit() < 0
+                    || scan.maxSegmentCount() < 1
+                    || (root != null
+                            && !(interval.start().startsWith(root)
+                                    && interval.end().startsWith(root)))) {
+                return false;
+            }
+        }
+        return read.arcId() != Arc.CONTROLLER_ID && read.scans().size() <= MAX_SCANS;
+    }
+
+    private final class PendingRead extends ReadBarrier {
+        private final Request.Read read;
+        private final Consumer<Response> responder;
+        /** The descriptor that the route was last checked against. */
+        private long checkedRevision;
+
+        PendingRead(ArcReplica replica, Request.Read read, Consumer<Response> responder) {
+            super(
+                    replica,
+                    read.root() == null ? Entry.ALL_KEYS : read.root().getRootHash(),
+                    context.getNanos() + ReadConfirmer.TIMEOUT_NANOS);
+            this.read = read;
+            this.responder = responder;
+        }
+
+        /** Returns true if this arc serves the read. Otherwise it refuses the read, or hands it to the coordinator. */
+        boolean checkRoute(Arc arc) {
+            if (checkedRevision == arc.revision()) {
+                return true;
+            }
+            checkedRevision = arc.revision();
+            Position root = read.root();
+            if (read.arcEpoch() >= arc.getEpoch() && (root == null || enclosesScans(arc.extent()))) {
+                return true;
+            }
+            if (read.arcEpoch() >= arc.getEpoch()
+                    && root != null
+                    && arc.extent().contains(root)) {
+                crossArcReader.accept(read, responder);
+            } else {
+                refuseStaleEpoch(arc);
+            }
+            return false;
+        }
+
+        @Override
+        protected void onPassed(ArcStateMachine machine) {
+            Arc arc = machine.getArc();
+            if (!checkRoute(arc)) {
+                return;
+            }
+            if (read.root() == null && read.arcEpoch() != arc.getEpoch()) {
+                refuseStaleEpoch(arc);
+                return;
+            }
+            List<Scan> scans = read.root() == null ? ArcScanner.clipScans(read.scans(), arc) : read.scans();
+            if (!scanner.scan(machine, read.root(), scans, results -> respond(machine, results))) {
+                responder.accept(refusals.createOverloaded(read.arcId()));
+            }
+        }
+
+        @Override
+        protected void onFailed(ErrorCode code, String reason) {
+            responder.accept(
+                    code == ErrorCode.OVERLOADED
+                            ? refusals.createOverloaded(read.arcId())
+                            : refusals.create(
+                                    read.arcId(),
+                                    read.root(),
+                                    new Outcome.Refused(
+                                            code,
+                                            "node " + context.nodeId() + " " + reason + " arc " + read.arcId(),
+                                            false)));
+        }
+
+        private void respond(ArcStateMachine machine, List<ScanResult> results) {
+            // The store may have been read after the replica was deleted, or after a piece of it was split off and
+            // deleted.
+            if (!machine.equals(getReplica().findMachine()) || machine.getArc().revision() != checkedRevision) {
+                confirmer.confirm(this);
+                return;
+            }
+            getReplica().countRead();
+            responder.accept(new Response.ReadResult(
+                    context.topology().get().getEpoch(), machine.getAppliedIndex(), getNodes(), results));
+        }
+
+        private boolean enclosesScans(Extent extent) {
+            for (Scan scan : read.scans()) {
+                if (!extent.encloses(scan.interval()) && !scan.interval().isEmpty()) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private void refuseStaleEpoch(Arc arc) {
+            String message = "arc " + arc.id() + " changed in epoch " + arc.getEpoch() + "; the read relies on epoch "
+                    + read.arcEpoch();
+            responder.accept(refusals.create(
+                    read.arcId(), read.root(), new Outcome.Refused(ErrorCode.STALE_EPOCH, message, false)));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.arcstore.node.read;
+
+import io.arcstore.model.Arc;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.protocol.PeerMessage.ReadProbe;
+import io.arcstore.protocol.PeerMessage.ReadProbeReply;
+import io.arcstore.protocol.ProbeAnswer;
+import io.arcstore.protocol.ProbeQuery;
+import io.arcstore.raft.RaftLog;
+import io.arcstore.raft.Replica;
+import io.arcstore.raft.Voter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers read probes from memory. */
+public final class Witness {
+    /** How far back a log is searched for entries that affect a read. */
+    static final int MAX_SCANNED_ENTRIES = 2048;
+
+    private static final ProbeAnswer NO_REPLICA = new ProbeAnswer(Voter.VACANT, 0, 0, 0, 0);
+
+    private Witness() {}
+
+    public static void answerProbe(NodeContext context, ReplicaSet replicas, String peerId, ReadProbe probe) {
+        List<ProbeAnswer> answers = new ArrayList<>(probe.queries().size());
+        for (ProbeQuery query : probe.queries()) {
+            ArcReplica replica = replicas.find(query.arcId());
+            answers.add(replica == null ? NO_REPLICA : answerQuery(replica.getRaft(), query));
+            if (query.arcId() != Arc.CONTROLLER_ID) {
+                context.counters().increment(Counter.READ_CONFIRMATIONS);
+            }
+        }
+        context.outbox().send(peerId, new ReadProbeReply(probe.round(), answers));
+    }
+
+    private static ProbeAnswer answerQuery(Replica raft, ProbeQuery query) {
+        RaftLog log = raft.getLog();
+        long requiredIndex = log.findLastAffecting(query.rootHash(), query.appliedIndex(), MAX_SCANNED_ENTRIES);
+        // The asker can verify only an entry that it holds, so it gets no higher commit index than it needs.
+        long commitIndex = Math.min(requiredIndex, log.getCommitIndex());
+        return new ProbeAnswer(
+                raft.getSelf().token(),
+                raft.getTerm(),
+                requiredIndex,
+                commitIndex,
+                commitIndex == 0 ? 0 : log.getTerm(commitIndex));
+    }
+}

@@ -1,0 +1,115 @@
+package io.arcstore.node.replica;
+
+import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Outcome;
+import io.arcstore.node.state.WorkingSet;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.protocol.wire.Codec;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.RaftLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the committed entries of one replica in runs. It first loads the documents that a run depends on, off the event
+ * loop if the cache lacks them. Nothing else writes to the arc meanwhile, so they are still current afterwards.
+ */
+final class Applier {
+    private static final Codec<Command> CODEC = Codec.of(Command.class);
+    private static final int MAX_RUN_BYTES = 1 << 20;
+
+    private final ArcReplica replica;
+    private final ArcStateMachine machine;
+    private final BufferedStore store;
+    private boolean isWaiting;
+
+    private record DecodedEntry(Entry entry, @Nullable Command command) {}
+
+    Applier(ArcReplica replica, ArcStateMachine machine, BufferedStore store) {
+        this.replica = replica;
+        this.machine = machine;
+        this.store = store;
+    }
+
+    static byte[] encodeCommand(Command command) {
+        return CODEC.encode(command);
+    }
+
+    void applyCommitted() {
+        while (!isWaiting
+                && isAttached()
+                && machine.getAppliedIndex() < replica.getRaft().getLog().getCommitIndex()) {
+            if (store.isBackedUp(1)) {
+                isWaiting = true;
+                store.runAfterWrites(this::resume);
+                return;
+            }
+            List<DecodedEntry> run = decodeRun();
+            WorkingSet workingSet = new WorkingSet();
+            for (DecodedEntry decoded : run) {
+                if (decoded.command() != null) {
+                    machine.collectDependencies(decoded.command(), workingSet);
+                }
+            }
+            if (workingSet.loadFromCache(store, machine.getKeyspace())) {
+                applyRun(run, workingSet);
+            } else {
+                isWaiting = true;
+                workingSet.loadFromStore(store, machine.getKeyspace(), () -> {
+                    applyRun(run, workingSet);
+                    resume();
+                });
+            }
+        }
+    }
+
+    /** A run is consecutive writes, or one other entry, because those change what later entries depend on. */
+    private List<DecodedEntry> decodeRun() {
+        RaftLog log = replica.getRaft().getLog();
+        List<DecodedEntry> run = new ArrayList<>();
+        long appliedIndex = machine.getAppliedIndex();
+        for (long index = appliedIndex + 1;
+                index <= log.getCommitIndex() && log.getByteCount(appliedIndex, index - 1) < MAX_RUN_BYTES;
+                index++) {
+            Entry entry = log.getEntry(index);
+            Command command = entry.command().length == 0 ? null : CODEC.decode(entry.command());
+            boolean isWrite = command instanceof Command.ApplyWrite;
+            if (isWrite || run.isEmpty()) {
+                run.add(new DecodedEntry(entry, command));
+            }
+            if (!isWrite) {
+                break;
+            }
+        }
+        return run;
+    }
+
+    private void applyRun(List<DecodedEntry> run, WorkingSet workingSet) {
+        for (int offset = 0; offset < run.size() && isAttached(); offset++) {
+            DecodedEntry decoded = run.get(offset);
+            List<ArcState> pieces = new ArrayList<>(0);
+            Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet, pieces::add);
+            if (outcome == null) {
+                if (offset == 0) {
+                    throw new IllegalStateException("the working set of arc " + replica.getArcId()
+                            + " lacks a document of entry " + (machine.getAppliedIndex() + 1));
+                }
+                break;
+            }
+            replica.onApplied(decoded.entry(), decoded.command(), outcome, pieces);
+        }
+        store.submitIfFull();
+    }
+
+    private void resume() {
+        isWaiting = false;
+        replica.markDirty();
+    }
+
+    private boolean isAttached() {
+        return machine.equals(replica.findMachine());
+    }
+}

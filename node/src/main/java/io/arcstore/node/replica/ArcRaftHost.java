@@ -1,0 +1,105 @@
+package io.arcstore.node.replica;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.NodeHealth;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogSlice;
+import io.arcstore.raft.PeerState;
+import io.arcstore.raft.RaftHost;
+import io.arcstore.raft.RaftMessage;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Connects the Raft instance of one replica to the services that all replicas of the node share. */
+final class ArcRaftHost implements RaftHost {
+    private final ArcReplica replica;
+    private final ReplicaSet replicas;
+    private final NodeContext context;
+
+    ArcRaftHost(ArcReplica replica, ReplicaSet replicas, NodeContext context) {
+        this.replica = replica;
+        this.replicas = replicas;
+        this.context = context;
+    }
+
+    @Override
+    public long getNanos() {
+        return context.getNanos();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return context.random();
+    }
+
+    @Override
+    public PeerState getPeerState(String nodeId) {
+        return context.peers().getState(nodeId);
+    }
+
+    @Override
+    public void send(String nodeId, RaftMessage message) {
+        long payloadBytes = 0;
+        if (message instanceof RaftMessage.Append append) {
+            for (Entry entry : append.entries()) {
+                payloadBytes += entry.getByteCount();
+            }
+        }
+        context.outbox().send(nodeId, new PeerMessage.Consensus(replica.getArcId(), message), payloadBytes);
+    }
+
+    @Override
+    public void persist(LogSlice slice, Runnable onDurable) {
+        context.log().append(replica.getArcId(), slice, () -> runUnlessClosed(onDurable));
+    }
+
+    @Override
+    public void requestSnapshot(String leaderId) {
+        replicas.getEnvironment().requestSnapshot(replica, leaderId);
+    }
+
+    @Override
+    public boolean canLead() {
+        NodeHealth health = context.peers().getOwnHealth();
+        return !health.isStopping() && !health.isDiskStalled();
+    }
+
+    @Override
+    public List<String> getInvolvedNodes() {
+        Topology topology = context.topology().get();
+        Placement placement = topology.findPlacement(replica.getArcId());
+        ArcStateMachine machine = replica.findMachine();
+        if (placement != null || machine == null) {
+            return placement == null ? List.of() : placement.getInvolvedNodes();
+        }
+        // The controller has not heard of the split that created this arc, so it cannot have moved it.
+        return machine.getArc().owners();
+    }
+
+    @Override
+    public void confirmInvolvedNodes(Runnable onCurrent) {
+        if (replica.getArcId() == Arc.CONTROLLER_ID) {
+            // There is no higher authority. Former owners do not vote, because their own topology excludes them.
+            context.scheduler().defer(() -> runUnlessClosed(onCurrent));
+        } else {
+            replicas.getEnvironment().confirmTopology(() -> runUnlessClosed(onCurrent));
+        }
+    }
+
+    @Override
+    public List<String> getLostNodes() {
+        return replicas.getLostNodes();
+    }
+
+    private void runUnlessClosed(Runnable task) {
+        if (!replica.isClosed()) {
+            task.run();
+            replica.markDirty();
+        }
+    }
+}

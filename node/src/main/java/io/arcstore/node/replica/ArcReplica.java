@@ -1,0 +1,330 @@
+package io.arcstore.node.replica;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Move;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Split;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Outcome;
+import io.arcstore.node.store.MetadataKind;
+import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.Goal;
+import io.arcstore.raft.RaftLog;
+import io.arcstore.raft.RaftMessage;
+import io.arcstore.raft.Replica;
+import io.arcstore.raft.Voter;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instance of a replica of one arc. It has no state machine before its first snapshot, while a snapshot replaces
+ * its documents, and after it is closed.
+ */
+public final class ArcReplica {
+    /** The bytes of unapplied entries beyond which a leader refuses writes and a follower drops appends. */
+    private static final long MAX_UNAPPLIED_BYTES = 24 << 20;
+
+    private static final int MAX_WAITERS = 4096;
+
+    private final long arcId;
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final Replica raft;
+    private final Proposals proposals = new Proposals();
+    private final Waiters waiters = new Waiters();
+    private @Nullable ArcStateMachine machine;
+    private @Nullable Applier applier;
+    private @Nullable Placement placement;
+    /** The extent that a snapshot is being written to. */
+    private @Nullable Arc installingArc;
+    /** The state of that snapshot, from when it is stored until it is durable. */
+    private @Nullable ArcStateMachine installingMachine;
+    /** The index of the snapshot for which the state was discarded. An older one could lack acknowledged entries. */
+    private long minSnapshotIndex;
+    /** The term in which this replica leads, or 0. */
+    private long ledTerm;
+
+    private boolean wasEstablishedLeader;
+    private boolean isOrderProposed;
+    private boolean isClosed;
+    private long readCount;
+    boolean isDirty;
+    boolean isTicking;
+
+    /** {@code log} is already attached to {@code machine}, if there is one. */
+    ArcReplica(
+            long arcId,
+            long token,
+            RaftLog log,
+            @Nullable ArcStateMachine machine,
+            ReplicaSet replicas,
+            NodeContext context) {
+        this.arcId = arcId;
+        this.context = context;
+        this.replicas = replicas;
+        this.raft = new Replica(new Voter(context.nodeId(), token), log, new ArcRaftHost(this, replicas, context));
+        this.machine = machine;
+        this.applier = machine == null ? null : new Applier(this, machine, context.store());
+    }
+
+    public long getArcId() {
+        return arcId;
+    }
+
+    /** Returns the Raft instance. A caller that gives it input then calls {@link #markDirty}. */
+    public Replica getRaft() {
+        return raft;
+    }
+
+    public @Nullable ArcStateMachine findMachine() {
+        return machine;
+    }
+
+    public @Nullable Placement findPlacement() {
+        return placement;
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Returns the descriptor of the positions that this replica occupies in the store. */
+    public @Nullable Arc findOccupiedArc() {
+        return machine == null ? installingArc : machine.getArc();
+    }
+
+    /** Returns whether every entry known to be committed is applied. */
+    public boolean isApplied() {
+        return machine == null || machine.getAppliedIndex() >= raft.getLog().getCommitIndex();
+    }
+
+    public boolean isOverloaded() {
+        RaftLog log = raft.getLog();
+        return waiters.getCount() >= MAX_WAITERS
+                || (machine != null
+                        && log.getByteCount(machine.getAppliedIndex(), log.getLastIndex()) > MAX_UNAPPLIED_BYTES);
+    }
+
+    public void countRead() {
+        readCount++;
+    }
+
+    /** Makes the replica store, send and apply what it can at the end of this iteration of the event loop. */
+    public void markDirty() {
+        replicas.markDirty(this);
+    }
+
+    /** Proposes a command, which {@link Replica#canPropose} must allow. {@code callback} runs exactly once. */
+    public void propose(long rootHash, Command command, Consumer<Outcome> callback) {
+        trackLeadership();
+        proposals.add(raft.propose(rootHash, Applier.encodeCommand(command)), raft.getTerm(), callback);
+        markDirty();
+    }
+
+    /** Runs {@code task} later, once: when {@code condition} holds, at {@code deadlineNanos}, or when the replica closes. */
+    public void await(BooleanSupplier condition, long deadlineNanos, Runnable task) {
+        if (isClosed) {
+            context.scheduler().defer(task);
+        } else {
+            waiters.add(condition, deadlineNanos, task);
+            replicas.startTicking(this);
+        }
+    }
+
+    public @Nullable ReplicaStatus findStatus() {
+        Arc arc = machine != null ? machine.getArc() : placement != null ? placement.arc() : null;
+        if (arc == null) {
+            return null;
+        }
+        return new ReplicaStatus(
+                arc,
+                machine == null ? List.of() : machine.getState().lastSplitPieces(),
+                raft.getLeaderId(),
+                raft.isVoter(),
+                context.store().getUsage(arcId),
+                context.store().isUsageExact(arcId),
+                raft.getLiveVoters(),
+                raft.getAwaitedNodes(),
+                readCount,
+                machine == null ? 0 : machine.getWriteSample().getMutationCount());
+    }
+
+    /** Returns whether the snapshot of {@code state} should replace this replica's own state. */
+    public boolean needsSnapshot(ArcState state) {
+        if (machine == null) {
+            return !isClosed && state.appliedIndex() >= minSnapshotIndex;
+        }
+        raft.observeCommit(state.appliedIndex(), state.appliedTerm());
+        markDirty();
+        // Entries that are committed but not applied may include a split, whose pieces have acknowledged entries here.
+        return state.appliedIndex() > raft.getLog().getCommitIndex() && isApplied();
+    }
+
+    /**
+     * Deletes the state, to make room for a snapshot. No acknowledged write depends on this copy: the snapshot's last
+     * entry is committed and is not in this log, so a majority without this replica holds it and all before it.
+     */
+    public void beginSnapshot(ArcState state) {
+        discardState();
+        installingArc = state.arc();
+        minSnapshotIndex = state.appliedIndex();
+    }
+
+    /** Deletes the documents of a snapshot that will not be completed. */
+    public void abortSnapshot() {
+        if (installingMachine != null) {
+            installingMachine.delete();
+        } else if (installingArc != null) {
+            ArcStateMachine.deleteDocuments(context.store(), installingArc);
+        }
+        installingMachine = null;
+        installingArc = null;
+    }
+
+    /** Stores the state of a snapshot whose documents are all in the store. */
+    public void storeSnapshotState(ArcStateMachine restored) {
+        installingMachine = restored;
+        restored.scheduleStore();
+        context.store().add(new StoreOperation.DeleteMetadata(MetadataKind.PARTIAL_SNAPSHOT.createKey(arcId, 0)), 0);
+    }
+
+    /** Starts from a snapshot that is durable in the store. */
+    public void completeSnapshot(ArcStateMachine restored) {
+        ArcState state = restored.getState();
+        installingArc = null;
+        installingMachine = null;
+        machine = restored;
+        applier = new Applier(this, restored, context.store());
+        raft.restore(state.appliedIndex(), state.appliedTerm(), state.membership());
+        markDirty();
+    }
+
+    void onMessage(String senderId, RaftMessage message) {
+        boolean isBacklogged = machine != null
+                && raft.getLog()
+                                .getByteCount(
+                                        machine.getAppliedIndex(), raft.getLog().getCommitIndex())
+                        > MAX_UNAPPLIED_BYTES;
+        if (!(isBacklogged
+                && message instanceof RaftMessage.Append append
+                && !append.entries().isEmpty())) {
+            raft.step(senderId, message);
+            markDirty();
+        }
+    }
+
+    void setPlacement(Placement newPlacement) {
+        placement = newPlacement;
+        Move move = newPlacement.move();
+        raft.setGoal(new Goal(
+                move == null ? 0 : move.epoch(), newPlacement.getTargetOwners(), newPlacement.preferredLeader()));
+        markDirty();
+    }
+
+    /** Acts on all input since the last call. */
+    void process() {
+        trackLeadership();
+        raft.flush();
+        if (applier != null) {
+            applier.applyCommitted();
+        }
+        if (machine != null) {
+            proposePendingOrder(machine);
+            raft.compactLog(machine.getAppliedIndex(), false);
+        }
+        waiters.runDue(context.getNanos(), false);
+    }
+
+    /** Runs the timeouts, and returns whether there are more to come. */
+    boolean tick() {
+        boolean isActive = raft.tick();
+        process();
+        return isActive || waiters.getCount() > 0;
+    }
+
+    void onApplied(Entry entry, @Nullable Command command, Outcome outcome, List<ArcState> pieces) {
+        ArcStateMachine applied = Objects.requireNonNull(machine);
+        boolean isPlainWrite =
+                command instanceof Command.ApplyWrite apply && !apply.write().isCrossArc();
+        if (!isPlainWrite) {
+            // Reads on the followers wait for these entries, so their commit is announced at once.
+            List.copyOf(raft.getFollowerIds()).forEach(raft::contactFollower);
+        }
+        if (command instanceof Command.SplitArc split && !pieces.isEmpty()) {
+            // A restart must replay the split before anything else, because the pieces will acknowledge entries.
+            raft.persistAfter(raft.getLog().getLastIndex());
+            replicas.addPieces(this, applied, pieces, split.leader());
+        }
+        proposals.onApplied(applied.getAppliedIndex(), entry.term(), outcome);
+        if (!isPlainWrite) {
+            replicas.getEnvironment().onReplicaChanged(this);
+        }
+    }
+
+    /** Deletes everything that the replica has stored. */
+    void close() {
+        isClosed = true;
+        discardState();
+        waiters.runDue(context.getNanos(), true);
+    }
+
+    private void discardState() {
+        abortSnapshot();
+        if (machine != null) {
+            machine.delete();
+        }
+        machine = null;
+        applier = null;
+        raft.discardState();
+        proposals.abandonAfter(0);
+        trackLeadership();
+    }
+
+    private void trackLeadership() {
+        long term = raft.isLeader() ? raft.getTerm() : 0;
+        if (term == ledTerm && wasEstablishedLeader == raft.isEstablishedLeader()) {
+            return;
+        }
+        boolean hasLostTerm = ledTerm != 0 && term != ledTerm;
+        if (term != 0 && term != ledTerm) {
+            context.counters().increment(Counter.LEADERSHIPS_GAINED);
+        }
+        ledTerm = term;
+        wasEstablishedLeader = raft.isEstablishedLeader();
+        if (hasLostTerm) {
+            proposals.abandonAfter(raft.getLog().getCommitIndex());
+        }
+        replicas.getEnvironment().onReplicaChanged(this);
+    }
+
+    /** Proposes the fence or the split that the topology asks for, one at a time. */
+    private void proposePendingOrder(ArcStateMachine current) {
+        if (placement == null
+                || isOrderProposed
+                || !raft.isEstablishedLeader()
+                || !raft.canPropose()
+                || current.getTransactions().isOpen()) {
+            return;
+        }
+        Split split = placement.split();
+        Command order;
+        if (placement.desiredFence().epoch() > current.getArc().fence().epoch()) {
+            order = new Command.SetFence(placement.desiredFence());
+        } else if (split != null && split.epoch() > current.getArc().splitEpoch()) {
+            order = new Command.SplitArc(split, raft.getSelf());
+        } else {
+            return;
+        }
+        isOrderProposed = true;
+        propose(Entry.ALL_KEYS, order, outcome -> isOrderProposed = false);
+    }
+}

@@ -1,0 +1,96 @@
+package io.arcstore.node.replica;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Position;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.Response;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Builds refusals that tell the caller where to go next. */
+public final class Refusals {
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+
+    public Refusals(NodeContext context, ReplicaSet replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    public Response.Refusal createNotOwner(long arcId, @Nullable Position root, String reason) {
+        return create(
+                arcId,
+                root,
+                new Outcome.Refused(
+                        ErrorCode.NOT_OWNER, "node " + context.nodeId() + " " + reason + " arc " + arcId, false));
+    }
+
+    public Response.Refusal createOverloaded(long arcId) {
+        context.counters().increment(Counter.OVERLOAD_REFUSALS);
+        return create(
+                arcId,
+                null,
+                new Outcome.Refused(
+                        ErrorCode.OVERLOADED,
+                        "node " + context.nodeId() + " has too many requests in progress",
+                        false));
+    }
+
+    /** Adds what this node knows of the arc and, if the route is wrong, of the other arcs that hold parts of {@code root}. */
+    public Response.Refusal create(long arcId, @Nullable Position root, Outcome.Refused refused) {
+        ArcReplica replica = replicas.find(arcId);
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        ErrorCode code = refused.code();
+        boolean isWrongRoute =
+                code == ErrorCode.STALE_EPOCH || code == ErrorCode.NOT_OWNER || code == ErrorCode.SPANS_ARCS;
+        if (isWrongRoute) {
+            context.counters().increment(Counter.ROUTE_REFUSALS);
+        }
+        return new Response.Refusal(
+                code,
+                refused.message(),
+                refused.isFinal(),
+                context.topology().get().getEpoch(),
+                machine == null ? 0 : machine.getAppliedIndex(),
+                replica == null ? null : findLiveLeader(replica),
+                isWrongRoute ? findRoutes(arcId, machine, root) : List.of());
+    }
+
+    private @Nullable String findLiveLeader(ArcReplica replica) {
+        String leaderId = replica.getRaft().getLeaderId();
+        return leaderId != null
+                        && (replica.getRaft().isLeader()
+                                || context.peers().getState(leaderId).isReachable())
+                ? leaderId
+                : null;
+    }
+
+    /** The topology learns of a split or a move only later, and not at all while the controller is down. */
+    private List<Arc> findRoutes(long arcId, @Nullable ArcStateMachine machine, @Nullable Position root) {
+        Set<Arc> routes = new LinkedHashSet<>();
+        Placement placement = context.topology().get().findPlacement(arcId);
+        if (placement != null) {
+            routes.add(placement.arc());
+        }
+        if (machine != null) {
+            routes.removeIf(arc -> arc.revision() < machine.getArc().revision());
+            routes.add(machine.getArc());
+            if (placement == null
+                    || placement.arc().splitEpoch() < machine.getArc().splitEpoch()) {
+                routes.addAll(machine.getState().lastSplitPieces());
+            }
+            if (root != null && machine.getArc().splitEpoch() > 0) {
+                routes.addAll(context.topology().get().getArcIndex().findOverlapping(Interval.ofSubtree(root)));
+            }
+        }
+        return List.copyOf(routes);
+    }
+}

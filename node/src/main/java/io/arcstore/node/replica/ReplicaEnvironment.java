@@ -1,0 +1,15 @@
+package io.arcstore.node.replica;
+
+import io.arcstore.raft.RaftHost;
+
+/** What a replica needs from the other parts of its node. */
+public interface ReplicaEnvironment {
+    /** See {@link RaftHost#requestSnapshot}. */
+    void requestSnapshot(ArcReplica replica, String leaderId);
+
+    /** Calls {@code onCurrent} once the topology of this node has every epoch committed before this call, or never. */
+    void confirmTopology(Runnable onCurrent);
+
+    /** Reports a change of the descriptor, the leadership or the open transaction of a replica. */
+    void onReplicaChanged(ArcReplica replica);
+}

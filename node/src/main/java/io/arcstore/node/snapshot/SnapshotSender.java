@@ -1,0 +1,157 @@
+package io.arcstore.node.snapshot;
+
+import io.arcstore.model.Extent;
+import io.arcstore.model.Limits;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.StoreSnapshot;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.store.ScanExecutor;
+import io.arcstore.protocol.PeerMessage.SnapshotChunk;
+import io.arcstore.protocol.PeerMessage.SnapshotRequest;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.wire.Codec;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the requests for chunks. It keeps a store snapshot open for each transfer until that ends or goes quiet. */
+public final class SnapshotSender {
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final int MAX_OPEN_TRANSFERS = 64;
+
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    /** The latest transfer of each arc to each peer. A finished one stays a while, for {@link #getSentCount}. */
+    private final Map<Destination, Transfer> transfers = new LinkedHashMap<>();
+
+    private record Destination(long arcId, String peerId) {}
+
+    private static final class Transfer {
+        final long id;
+        final ArcState state;
+
+        @Nullable
+        StoreSnapshot snapshot;
+
+        byte[] header;
+        long lastRequestNanos;
+        long sentCount;
+
+        Transfer(long id, ArcState state, StoreSnapshot snapshot, byte[] header) {
+            this.id = id;
+            this.state = state;
+            this.snapshot = snapshot;
+            this.header = header;
+        }
+
+        void close() {
+            if (snapshot != null) {
+                snapshot.close();
+                snapshot = null;
+                header = new byte[0];
+            }
+        }
+    }
+
+    public SnapshotSender(NodeContext context, ReplicaSet replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    /** Returns how many documents the latest transfer of an arc has sent to {@code peerId}. */
+    public long getSentCount(long arcId, String peerId) {
+        Transfer transfer = transfers.get(new Destination(arcId, peerId));
+        return transfer == null ? 0 : transfer.sentCount;
+    }
+
+    public void onRequest(String peerId, SnapshotRequest request) {
+        Destination destination = new Destination(request.arcId(), peerId);
+        Transfer transfer = transfers.get(destination);
+        if (transfer == null || transfer.id != request.transferId()) {
+            transfer = request.after() == null ? openTransfer(destination, request.transferId()) : null;
+        }
+        if (transfer != null && transfer.snapshot != null) {
+            transfer.lastRequestNanos = context.getNanos();
+            sendChunk(peerId, request, transfer, transfer.snapshot);
+        }
+    }
+
+    public void closeIdleTransfers() {
+        transfers.values().removeIf(transfer -> {
+            boolean isIdle = context.getNanos() - transfer.lastRequestNanos > IDLE_TIMEOUT_NANOS;
+            if (isIdle) {
+                transfer.close();
+            }
+            return isIdle;
+        });
+    }
+
+    private @Nullable Transfer openTransfer(Destination destination, long transferId) {
+        Transfer previous = transfers.remove(destination);
+        if (previous != null) {
+            previous.close();
+        }
+        ArcReplica replica = replicas.find(destination.arcId());
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (machine == null
+                || transfers.values().stream()
+                                .filter(transfer -> transfer.snapshot != null)
+                                .count()
+                        >= MAX_OPEN_TRANSFERS) {
+            return null;
+        }
+        SnapshotHeader header = new SnapshotHeader(
+                machine.getState(),
+                machine.getResults().encode(),
+                context.store().getUsage(destination.arcId()));
+        Transfer transfer = new Transfer(
+                transferId,
+                header.state(),
+                context.store().openSnapshot(),
+                Codec.of(SnapshotHeader.class).encode(header));
+        transfers.put(destination, transfer);
+        return transfer;
+    }
+
+    private void sendChunk(String peerId, SnapshotRequest request, Transfer transfer, StoreSnapshot snapshot) {
+        Extent extent = transfer.state.arc().extent();
+        Scan whole = new Scan(extent.interval(), false, Integer.MAX_VALUE, Limits.MAX_COORDINATE_SEGMENTS);
+        Position after = request.after();
+        List<Scan> scans = List.of(after == null ? whole : whole.continueAfter(after));
+        byte[] header = after == null ? transfer.header : new byte[0];
+        int chunkBytes = context.options().snapshotChunkBytes();
+        snapshot.read(
+                view -> ScanExecutor.runScans(view, extent.getLane(), scans, chunkBytes)
+                        .getFirst(),
+                content -> {
+                    transfer.sentCount += content.documents().size();
+                    context.counters()
+                            .add(
+                                    Counter.MIGRATED_BYTES_OUT,
+                                    content.documents().stream()
+                                            .mapToLong(StoredDocument::getByteCount)
+                                            .sum());
+                    context.outbox()
+                            .sendLarge(
+                                    peerId,
+                                    new SnapshotChunk(
+                                            request.arcId(),
+                                            transfer.id,
+                                            transfer.state.appliedIndex(),
+                                            after,
+                                            header,
+                                            content));
+                    if (!content.hasMore()) {
+                        transfer.close();
+                    }
+                });
+    }
+}

@@ -1,0 +1,29 @@
+package io.arcstore.node.state;
+
+import io.arcstore.model.Arc;
+import io.arcstore.raft.Membership;
+import java.util.List;
+
+/** The stored form of an {@link ArcStateMachine}, without its documents and recorded results. */
+public record ArcState(
+        Arc arc,
+        Membership membership,
+        long appliedIndex,
+        long appliedTerm,
+        long lastVersion,
+        long evictedIndex,
+        List<Arc> lastSplitPieces,
+        Transactions transactions) {
+    /** Returns the state of an arc that is created with the cluster. */
+    public static ArcState createInitial(Arc arc) {
+        return new ArcState(
+                arc,
+                Membership.createInitial(arc.moveEpoch(), arc.owners()),
+                arc.firstIndex(),
+                1,
+                1,
+                0,
+                List.of(),
+                Transactions.NONE);
+    }
+}

@@ -1,0 +1,389 @@
+package io.arcstore.node.state;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Fence;
+import io.arcstore.model.Position;
+import io.arcstore.model.Split;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Usage;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.Counters;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.state.Command.ApplyWrite;
+import io.arcstore.node.state.Command.DecideTransaction;
+import io.arcstore.node.state.Command.FinishTransaction;
+import io.arcstore.node.state.Command.ForgetTransaction;
+import io.arcstore.node.state.Command.PrepareTransaction;
+import io.arcstore.node.state.Command.SetFence;
+import io.arcstore.node.state.Command.SplitArc;
+import io.arcstore.node.state.MutationEvaluator.Evaluation;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.node.store.Keyspace;
+import io.arcstore.node.store.MetadataKind;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
+import io.arcstore.protocol.Vote;
+import io.arcstore.protocol.wire.Codec;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.Membership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies committed entries to one arc. Every decision that a promise depends on is taken here, in log order: whether a
+ * write is a retry, whether the arc still holds its positions, its epoch, the fence, and its conditions. Checks that a
+ * leader makes before it proposes only save work.
+ */
+public final class ArcStateMachine {
+    private final BufferedStore store;
+    private final Counters counters;
+    private final Keyspace keyspace;
+    private final RecordedResults results;
+
+    private final WriteSample writeSample = new WriteSample();
+    private final TransactionRules transactionRules;
+    private Arc arc;
+    private Membership membership;
+    private List<Arc> lastSplitPieces;
+    private long appliedIndex;
+    private long appliedTerm;
+    private long lastVersion;
+    /** Counts the applied changes of the descriptor and the membership, after which a read must be confirmed again. */
+    private long changeCount;
+
+    private boolean isStoreScheduled;
+    private boolean isDeleted;
+
+    /** Opens the state machine of documents that are in the store. The caller then loads {@link #getResults}. */
+    public ArcStateMachine(NodeContext context, ArcState state, Keyspace keyspace) {
+        this.store = context.store();
+        this.counters = context.counters();
+
+        this.keyspace = keyspace;
+        this.results = new RecordedResults(context.options().maxRecordedResults(), state.evictedIndex());
+        this.arc = state.arc();
+        this.membership = state.membership();
+        this.lastSplitPieces = state.lastSplitPieces();
+        this.appliedIndex = state.appliedIndex();
+        this.appliedTerm = state.appliedTerm();
+        this.lastVersion = state.lastVersion();
+        this.transactionRules = new TransactionRules(this, state.transactions());
+    }
+
+    public ArcState getState() {
+        return new ArcState(
+                arc,
+                membership,
+                appliedIndex,
+                appliedTerm,
+                lastVersion,
+                results.getEvictedIndex(),
+                lastSplitPieces,
+                getTransactions());
+    }
+
+    public Arc getArc() {
+        return arc;
+    }
+
+    public Membership getMembership() {
+        return membership;
+    }
+
+    public Keyspace getKeyspace() {
+        return keyspace;
+    }
+
+    public RecordedResults getResults() {
+        return results;
+    }
+
+    public Transactions getTransactions() {
+        return transactionRules.getTransactions();
+    }
+
+    public WriteSample getWriteSample() {
+        return writeSample;
+    }
+
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    /** Returns the version of the last write. It changes whenever a document does. */
+    public long getLastVersion() {
+        return lastVersion;
+    }
+
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    /** Adds what {@code command} depends on to {@code workingSet}. */
+    public void collectDependencies(Command command, WorkingSet workingSet) {
+        if (command instanceof ApplyWrite apply) {
+            workingSet.require(
+                    apply.write().isCrossArc() ? List.of() : apply.write().mutations(), arc.extent());
+        } else if (command instanceof PrepareTransaction prepare) {
+            workingSet.require(prepare.mutations(), arc.extent());
+        } else if (command instanceof DecideTransaction
+                && getTransactions().coordinated() instanceof Transactions.Coordinated open) {
+            workingSet.require(open.write().mutations(), arc.extent());
+        } else if (command instanceof SplitArc splitArc
+                && splitArc.split() instanceof Split.StripeSplit split
+                && !SplitExtents.getStripedCollection(arc.extent(), split).isEmpty()) {
+            workingSet.requireLastPosition(SplitExtents.getStripedCollection(arc.extent(), split));
+        }
+    }
+
+    /**
+     * Applies the next entry, whose decoded command is {@code command}. Returns null, having changed nothing, if the
+     * working set must be loaded again; that never happens for the first entry of a run.
+     *
+     * @param pieceConsumer receives the state of each arc that a split creates
+     */
+    public @Nullable Outcome apply(
+            Entry entry, @Nullable Command command, WorkingSet workingSet, Consumer<ArcState> pieceConsumer) {
+        Outcome outcome;
+        try {
+            outcome = switch (command) {
+                case null -> applyMembership(entry.membership());
+                case ApplyWrite apply -> applyWrite(apply, workingSet);
+                case SetFence setFence -> applyFence(setFence.fence());
+                case SplitArc splitArc -> applySplit(splitArc.split(), entry.term(), workingSet, pieceConsumer);
+                case PrepareTransaction prepare -> transactionRules.prepare(prepare, workingSet);
+                case DecideTransaction decide -> transactionRules.decide(decide, workingSet);
+                case FinishTransaction finish -> transactionRules.finish(finish, workingSet);
+                case ForgetTransaction forget -> transactionRules.forget(forget);
+            };
+        } catch (MutationEvaluator.DocumentNotLoadedException notLoaded) {
+            return null;
+        }
+        appliedIndex++;
+        appliedTerm = entry.term();
+        scheduleStore();
+        return outcome;
+    }
+
+    /** Returns the recorded result of {@code write}, or why the arc cannot take it by the applied state, or null. */
+    public @Nullable Outcome screenWrite(Request.Write write) {
+        Outcome recorded = results.find(write.id());
+        if (recorded != null) {
+            counters.increment(Counter.DEDUPLICATED_WRITES);
+            return recorded;
+        }
+        if (!arc.extent()
+                        .contains(
+                                write.isCrossArc()
+                                        ? write.root()
+                                        : write.mutations().getFirst().position())
+                || write.arcEpoch() < arc.getEpoch()) {
+            return new Outcome.Refused(
+                    ErrorCode.STALE_EPOCH,
+                    "arc " + arc.id() + " changed in epoch " + arc.getEpoch() + "; the write relies on epoch "
+                            + write.arcEpoch(),
+                    false);
+        }
+        if (write.floorIndex() < results.getEvictedIndex()) {
+            return new Outcome.Refused(
+                    ErrorCode.STALE_FLOOR,
+                    "arc " + arc.id() + " has evicted the results up to index " + results.getEvictedIndex(),
+                    false);
+        }
+        if (!write.isCrossArc() && !enclosesAll(write.mutations())) {
+            return new Outcome.Refused(
+                    ErrorCode.SPANS_ARCS, "arc " + arc.id() + " holds only a part of the write", false);
+        }
+        return null;
+    }
+
+    /** Returns whether {@code write} must wait for a transaction. */
+    public boolean isBlocked(Request.Write write) {
+        return write.isCrossArc()
+                ? getTransactions().coordinated() != null
+                : getTransactions().isLocked(write.root().getRootHash());
+    }
+
+    public Outcome.Refused createDrainingRefusal() {
+        return new Outcome.Refused(
+                ErrorCode.DRAINING,
+                "arc " + arc.id() + " refuses writes because of a drain; they are accepted again after resume",
+                true);
+    }
+
+    /** Starts counting the documents of the arc, and adds its state to the open batch. */
+    public void register(Usage estimate) {
+        store.add(
+                new StoreOperation.TrackUsage(
+                        arc.id(), keyspace.lane(), arc.extent().interval(), estimate),
+                0);
+        scheduleStore();
+    }
+
+    /** Deletes the state and the documents of the arc from the store. The object is not used afterwards. */
+    public void delete() {
+        isDeleted = true;
+        results.deleteChunks(store, arc.id(), Long.MAX_VALUE);
+        store.add(new StoreOperation.DeleteMetadata(MetadataKind.ARC_STATE.createKey(arc.id(), 0)), 0);
+        deleteDocuments(store, arc);
+    }
+
+    /** Deletes every document in the extent of {@code arc}, those of a partial snapshot included. */
+    public static void deleteDocuments(BufferedStore store, Arc arc) {
+        store.add(new StoreOperation.DeleteMetadata(MetadataKind.PARTIAL_SNAPSHOT.createKey(arc.id(), 0)), 0);
+        store.add(new StoreOperation.UntrackUsage(arc.id()), 0);
+        store.add(
+                new StoreOperation.DeleteInterval(
+                        arc.id(), arc.extent().getLane(), arc.extent().interval()),
+                0);
+    }
+
+    /** Applies unconditional puts and deletes, as far as they lie in the arc. */
+    void applyEffects(List<Mutation> effects, long version, WorkingSet workingSet) {
+        lastVersion = Math.max(lastVersion + 1, version);
+        for (Mutation effect : effects) {
+            Position position = effect.position();
+            if (effect.kind() == Mutation.Kind.PUT) {
+                StoredDocument document = new StoredDocument(position, version, effect.json());
+                store.putDocument(keyspace, document);
+                workingSet.onPut(document);
+            } else if (effect.kind() == Mutation.Kind.DELETE) {
+                store.deleteDocument(keyspace, position);
+                workingSet.onDelete(effect.getInterval());
+            } else {
+                store.deleteInRoot(
+                        keyspace,
+                        position,
+                        effect.getInterval().intersect(arc.extent().interval()));
+                workingSet.onDelete(effect.getInterval());
+            }
+            writeSample.add(position);
+        }
+        counters.add(Counter.APPLIED_WRITES, arc.id() == Arc.CONTROLLER_ID ? 0 : effects.size());
+    }
+
+    /** Applies the effects unless {@code vote} has a failure, and records the result of the write either way. */
+    Outcome completeWrite(RequestId id, long timeMillis, Vote vote, List<Mutation> effects, WorkingSet workingSet) {
+        Vote.Failure failure = vote.failure();
+        if (failure == null) {
+            applyEffects(effects, vote.lastVersion() + 1, workingSet);
+        }
+        return recordResult(
+                id,
+                timeMillis,
+                failure == null
+                        ? new Outcome.Applied(lastVersion)
+                        : new Outcome.Refused(failure.code(), failure.message(), true));
+    }
+
+    private Outcome applyWrite(ApplyWrite apply, WorkingSet workingSet) {
+        Request.Write write = apply.write();
+        Outcome screened = screenWrite(write);
+        if (screened != null) {
+            return screened;
+        }
+        if (isBlocked(write)) {
+            return new Outcome.Blocked();
+        }
+        if (arc.fence().isClosed()) {
+            // Recorded, so that a delayed attempt of the same write is refused even after resume.
+            return recordResult(write.id(), apply.timeMillis(), createDrainingRefusal());
+        }
+        if (write.isCrossArc()) {
+            return transactionRules.begin(write, appliedIndex + 1);
+        }
+        Evaluation evaluation = MutationEvaluator.evaluate(write.mutations(), arc.extent(), workingSet);
+        return completeWrite(
+                write.id(),
+                apply.timeMillis(),
+                new Vote(lastVersion, evaluation.failure()),
+                evaluation.effects(),
+                workingSet);
+    }
+
+    private Outcome recordResult(RequestId id, long timeMillis, Outcome outcome) {
+        results.add(id, appliedIndex + 1, timeMillis, outcome);
+        return outcome;
+    }
+
+    private boolean enclosesAll(List<Mutation> mutations) {
+        for (Mutation mutation : mutations) {
+            if (!arc.extent().encloses(mutation.getInterval())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Outcome applyMembership(@Nullable Membership next) {
+        if (next != null) {
+            membership = next;
+            changeCount++;
+            counters.increment(Counter.MEMBERSHIP_CHANGES);
+            if (!next.isJoint() && next.epoch() > arc.moveEpoch()) {
+                arc = arc.withOwners(next.getNodeIds(), next.epoch());
+            }
+        }
+        return new Outcome.Completed();
+    }
+
+    private Outcome applyFence(Fence fence) {
+        if (fence.epoch() > arc.fence().epoch() && !getTransactions().isOpen()) {
+            arc = arc.withFence(fence);
+            changeCount++;
+        }
+        return new Outcome.Completed();
+    }
+
+    private Outcome applySplit(Split split, long term, WorkingSet workingSet, Consumer<ArcState> pieceConsumer) {
+        if (split.epoch() <= arc.splitEpoch() || getTransactions().isOpen()) {
+            return new Outcome.Completed();
+        }
+        long splitIndex = appliedIndex + 1;
+        List<Extent> extents = SplitExtents.divide(arc.extent(), split, workingSet.getLastPosition());
+        List<Arc> pieces = new ArrayList<>();
+        for (Extent extent : extents.subList(1, extents.size())) {
+            pieces.add(arc.createPiece(split.firstArcId() + pieces.size(), extent, splitIndex, split.epoch()));
+        }
+        arc = arc.createPiece(arc.id(), extents.getFirst(), splitIndex, split.epoch());
+        lastSplitPieces = pieces;
+        changeCount++;
+        counters.increment(Counter.SPLITS);
+        for (Arc piece : pieces) {
+            pieceConsumer.accept(new ArcState(
+                    piece,
+                    membership,
+                    splitIndex,
+                    term,
+                    lastVersion,
+                    results.getEvictedIndex(),
+                    List.of(),
+                    getTransactions()));
+        }
+        return new Outcome.Completed();
+    }
+
+    /** Adds the state of the arc to the open batch. */
+    public void scheduleStore() {
+        if (!isStoreScheduled) {
+            isStoreScheduled = true;
+            store.runBeforeSubmit(this::storeState);
+        }
+    }
+
+    private void storeState() {
+        isStoreScheduled = false;
+        if (!isDeleted) {
+            store.putMetadata(
+                    MetadataKind.ARC_STATE.createKey(arc.id(), 0),
+                    Codec.of(ArcState.class).encode(getState()));
+            results.storeChanges(store, arc.id());
+        }
+    }
+}

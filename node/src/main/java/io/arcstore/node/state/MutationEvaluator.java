@@ -1,0 +1,139 @@
+package io.arcstore.node.state;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Limits;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.json.JsonDocuments;
+import io.arcstore.node.state.WorkingSet.Document;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Vote;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the conditions of a write and resolves its patches, without changing anything. */
+final class MutationEvaluator {
+    /** The version of a document that an earlier mutation of the same write has stored. No condition names it. */
+    private static final long PENDING_VERSION = Long.MIN_VALUE;
+
+    private final WorkingSet workingSet;
+    private final NavigableMap<Position, Document> pendingDocuments = new TreeMap<>();
+    private final List<Interval> deletedSubtrees = new ArrayList<>();
+    private final List<Mutation> effects = new ArrayList<>();
+    private long patchedBytes;
+
+    /** {@code effects} are the puts and deletes to apply in order; none after a failure. */
+    record Evaluation(List<Mutation> effects, Vote.@Nullable Failure failure) {}
+
+    /** Thrown when the working set, for lack of memory, omits a document that a patch needs. */
+    static final class DocumentNotLoadedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private MutationEvaluator(WorkingSet workingSet) {
+        this.workingSet = workingSet;
+    }
+
+    /** Evaluates the parts of {@code mutations} that lie in {@code extent}. */
+    static Evaluation evaluate(List<Mutation> mutations, Extent extent, WorkingSet workingSet) {
+        MutationEvaluator evaluator = new MutationEvaluator(workingSet);
+        for (int index = 0; index < mutations.size(); index++) {
+            Mutation mutation = mutations.get(index);
+            try {
+                if (extent.contains(mutation.position())) {
+                    evaluator.checkCondition(mutation);
+                    evaluator.addEffect(mutation);
+                } else if (mutation.kind() == Mutation.Kind.DELETE_SUBTREE && extent.overlaps(mutation.getInterval())) {
+                    evaluator.addEffect(mutation);
+                }
+            } catch (ArcstoreException failure) {
+                String message = "'" + PositionCodec.decode(mutation.position()) + "' " + failure.getMessage();
+                return new Evaluation(List.of(), new Vote.Failure(index, failure.getCode(), message));
+            }
+        }
+        return new Evaluation(evaluator.effects, null);
+    }
+
+    private void checkCondition(Mutation mutation) {
+        long expectedVersion = mutation.expectedVersion();
+        long version = expectedVersion == Mutation.ANY_VERSION
+                ? expectedVersion
+                : getDocument(mutation.position()).version();
+        if (version != expectedVersion) {
+            throw new ArcstoreException(
+                    ErrorCode.CONDITION_FAILED,
+                    "holds " + describeVersion(version) + "; expected " + describeVersion(expectedVersion));
+        }
+    }
+
+    private void addEffect(Mutation mutation) {
+        Position position = mutation.position();
+        switch (mutation.kind()) {
+            case PUT -> {
+                pendingDocuments.put(position, new Document(PENDING_VERSION, mutation.json()));
+                effects.add(mutation);
+            }
+            case PATCH ->
+                addEffect(new Mutation(Mutation.Kind.PUT, position, applyPatch(mutation), Mutation.ANY_VERSION));
+            case DELETE -> {
+                pendingDocuments.put(position, Document.of(null));
+                effects.add(mutation);
+            }
+            case DELETE_SUBTREE -> {
+                pendingDocuments.subMap(position, position.getSubtreeEnd()).clear();
+                deletedSubtrees.add(mutation.getInterval());
+                effects.add(mutation);
+            }
+            case CHECK -> {}
+        }
+    }
+
+    private byte[] applyPatch(Mutation patch) {
+        Document target = getDocument(patch.position());
+        if (target.version() == Mutation.ABSENT) {
+            throw new ArcstoreException(ErrorCode.NOT_FOUND, "holds no document to patch");
+        }
+        if (patchedBytes > Limits.MAX_BATCH_BYTES) {
+            throw new ArcstoreException(
+                    ErrorCode.TOO_LARGE,
+                    "is patched after " + patchedBytes + " bytes of other documents; the limit of a batch is "
+                            + Limits.MAX_BATCH_BYTES);
+        }
+        byte[] targetJson = target.json();
+        if (targetJson == null) {
+            throw new DocumentNotLoadedException();
+        }
+        patchedBytes += targetJson.length;
+        byte[] merged = JsonDocuments.applyMergePatch(targetJson, patch.json());
+        if (merged.length > Limits.MAX_DOCUMENT_BYTES) {
+            throw new ArcstoreException(
+                    ErrorCode.TOO_LARGE,
+                    "would have " + merged.length + " bytes after the patch; the limit is "
+                            + Limits.MAX_DOCUMENT_BYTES);
+        }
+        return merged;
+    }
+
+    private Document getDocument(Position position) {
+        Document pending = pendingDocuments.get(position);
+        if (pending != null) {
+            return pending;
+        }
+        return deletedSubtrees.stream().anyMatch(subtree -> subtree.contains(position))
+                ? Document.of(null)
+                : workingSet.get(position);
+    }
+
+    private static String describeVersion(long version) {
+        if (version == PENDING_VERSION) {
+            return "a document that this batch stores";
+        }
+        return version == Mutation.ABSENT ? "no document" : "version " + version;
+    }
+}

@@ -1,0 +1,23 @@
+package io.arcstore.node.state;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Vote;
+
+/** What the proposer of a command learns. */
+public sealed interface Outcome {
+    /** The write is applied with {@code version}. */
+    record Applied(long version) implements Outcome {}
+
+    /** See {@link Response.Refusal}. */
+    record Refused(ErrorCode code, String message, boolean isFinal) implements Outcome {}
+
+    /** The command has no result yet because a transaction is open, perhaps its own. It can be proposed again later. */
+    record Blocked() implements Outcome {}
+
+    /** The participant is prepared. */
+    record Voted(Vote vote) implements Outcome {}
+
+    /** A command without a result is applied. */
+    record Completed() implements Outcome {}
+}

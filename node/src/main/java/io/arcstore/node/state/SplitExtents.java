@@ -1,0 +1,66 @@
+package io.arcstore.node.state;
+
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.Split;
+import io.arcstore.model.Stripe;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the extents into which a split divides an arc, lowest first. A split that does not fit yields the arc's own. */
+final class SplitExtents {
+    private SplitExtents() {}
+
+    /** Returns the part of the arc whose highest position {@link #divide} needs; it may be empty. */
+    static Interval getStripedCollection(Extent extent, Split.StripeSplit split) {
+        return extent.interval().intersect(Interval.ofDescendants(split.collection()));
+    }
+
+    static List<Extent> divide(Extent extent, Split split, @Nullable Position lastPosition) {
+        return switch (split) {
+            case Split.RangeSplit rangeSplit -> divideAtBoundaries(extent, rangeSplit.boundaries());
+            case Split.StripeSplit stripeSplit -> divideIntoStripes(extent, stripeSplit, lastPosition);
+        };
+    }
+
+    private static List<Extent> divideAtBoundaries(Extent extent, List<Position> boundaries) {
+        List<Extent> pieces = new ArrayList<>();
+        Position start = extent.interval().start();
+        for (Position boundary : boundaries) {
+            if (start.isBefore(boundary) && boundary.isBefore(extent.interval().end())) {
+                pieces.add(new Extent(new Interval(start, boundary), extent.stripe()));
+                start = boundary;
+            }
+        }
+        pieces.add(new Extent(new Interval(start, extent.interval().end()), extent.stripe()));
+        return pieces;
+    }
+
+    private static List<Extent> divideIntoStripes(
+            Extent extent, Split.StripeSplit split, @Nullable Position lastPosition) {
+        Interval whole = extent.interval();
+        Interval collection = getStripedCollection(extent, split);
+        int collectionLength = split.collection().bytes().length;
+        Position tailStart = lastPosition == null
+                ? collection.start()
+                : lastPosition
+                        .getPrefix(PositionCodec.findSegmentEnd(lastPosition.bytes(), collectionLength))
+                        .getSubtreeEnd();
+        Interval tail = new Interval(tailStart, collection.end());
+        if (extent.stripe() != null || tail.isEmpty() || !whole.start().isBefore(tailStart)) {
+            return List.of(extent);
+        }
+        List<Extent> pieces = new ArrayList<>();
+        pieces.add(new Extent(new Interval(whole.start(), tailStart), null));
+        for (int index = 0; index < split.stripeCount(); index++) {
+            pieces.add(new Extent(tail, new Stripe(index, split.stripeCount(), collectionLength)));
+        }
+        if (tail.end().isBefore(whole.end())) {
+            pieces.add(new Extent(new Interval(tail.end(), whole.end()), null));
+        }
+        return pieces;
+    }
+}

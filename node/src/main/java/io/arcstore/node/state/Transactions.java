@@ -1,0 +1,43 @@
+package io.arcstore.node.state;
+
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.TransactionId;
+import io.arcstore.protocol.Vote;
+import io.arcstore.raft.Entry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of an arc in writes that span arcs. The home arc of a root, which holds the position of the root itself, runs
+ * one transaction at a time, so they cannot deadlock. Any other piece starts inside the root, and an arc starts inside
+ * one root at most, so it takes part in one transaction at a time.
+ *
+ * @param lastFinished makes a delayed prepare harmless
+ */
+public record Transactions(
+        @Nullable Coordinated coordinated,
+        @Nullable Prepared prepared,
+        @Nullable TransactionId lastFinished) {
+    public static final Transactions NONE = new Transactions(null, null, null);
+
+    /** A transaction on its home arc. Once it is decided, {@code version} is that of its documents, or 0 if it aborted. */
+    public record Coordinated(TransactionId id, Request.Write write, boolean isDecided, long version) {}
+
+    /** A transaction on a participant. {@code effects} are unconditional puts and deletes. */
+    public record Prepared(TransactionId id, Vote vote, List<Mutation> effects) {}
+
+    public boolean isOpen() {
+        return coordinated != null || prepared != null;
+    }
+
+    /** Returns whether reads and writes of a root must wait, because a transaction may already be visible elsewhere. */
+    public boolean isLocked(long rootHash) {
+        return prepared != null
+                && (rootHash == Entry.ALL_KEYS || prepared.id().root().getRootHash() == rootHash);
+    }
+
+    boolean isFinished(TransactionId id) {
+        return lastFinished != null && lastFinished.root().equals(id.root()) && lastFinished.number() >= id.number();
+    }
+}

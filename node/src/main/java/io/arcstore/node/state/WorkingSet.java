@@ -1,0 +1,142 @@
+package io.arcstore.node.state;
+
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Limits;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.port.DocumentCursor;
+import io.arcstore.node.port.StoreView;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.node.store.Keyspace;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanResult;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The existing documents that a run of log entries depends on, loaded before the run so that applying it never waits for
+ * the disk. The state machine keeps it current as it applies the run.
+ */
+public final class WorkingSet {
+    private static final Document ABSENT = new Document(Mutation.ABSENT, null);
+
+    private final NavigableMap<Position, Document> documents = new TreeMap<>();
+    /** The positions whose JSON text is needed, in the order of their first use. */
+    private final Set<Position> patchedPositions = new LinkedHashSet<>();
+
+    private @Nullable Interval lastPositionQuery;
+    private @Nullable Position lastPosition;
+
+    /** {@code json} is null if the document is absent, if only its version is needed, or if the memory limit was reached. */
+    record Document(long version, byte @Nullable [] json) {
+        static Document of(@Nullable StoredDocument stored) {
+            return stored == null ? ABSENT : new Document(stored.version(), stored.json());
+        }
+    }
+
+    /** Adds what those of {@code mutations} that lie in {@code extent} depend on. */
+    void require(List<Mutation> mutations, Extent extent) {
+        Set<Position> putPositions = mutations.size() > 1 ? new HashSet<>() : Collections.emptySet();
+        for (Mutation mutation : mutations) {
+            boolean isPatch = mutation.kind() == Mutation.Kind.PATCH;
+            if ((isPatch || mutation.expectedVersion() != Mutation.ANY_VERSION)
+                    && !putPositions.contains(mutation.position())
+                    && extent.contains(mutation.position())) {
+                documents.put(mutation.position(), ABSENT);
+                if (isPatch) {
+                    patchedPositions.add(mutation.position());
+                }
+            }
+            if (mutation.kind() == Mutation.Kind.PUT && mutations.size() > 1) {
+                putPositions.add(mutation.position());
+            }
+        }
+    }
+
+    /** Asks for the highest position in a non-empty interval inside one root. */
+    void requireLastPosition(Interval interval) {
+        lastPositionQuery = interval;
+    }
+
+    /** Loads everything from the cache, and returns false if it lacks something. */
+    public boolean loadFromCache(BufferedStore store, Keyspace keyspace) {
+        for (Map.Entry<Position, Document> entry : documents.entrySet()) {
+            List<ScanResult> results =
+                    store.scanCache(keyspace, entry.getKey().getRootHash(), List.of(Scan.ofDocument(entry.getKey())));
+            if (results == null) {
+                return false;
+            }
+            List<StoredDocument> found = results.getFirst().documents();
+            entry.setValue(Document.of(found.isEmpty() ? null : found.getFirst()));
+        }
+        return lastPositionQuery == null;
+    }
+
+    /** Loads everything on a worker thread. Nothing else may use this object until {@code onLoaded} runs. */
+    public void loadFromStore(BufferedStore store, Keyspace keyspace, Runnable onLoaded) {
+        Stream<Position> positions =
+                lastPositionQuery == null ? documents.keySet().stream() : Stream.of(lastPositionQuery.start());
+        store.readRoots(
+                positions.mapToLong(Position::getRootHash).toArray(),
+                view -> load(view, keyspace.lane()),
+                loaded -> onLoaded.run());
+    }
+
+    Document get(Position position) {
+        return Objects.requireNonNull(documents.get(position), () -> "position " + position + " was not loaded");
+    }
+
+    @Nullable
+    Position getLastPosition() {
+        return lastPosition;
+    }
+
+    void onPut(StoredDocument document) {
+        if (!documents.isEmpty()) {
+            documents.replace(document.position(), Document.of(document));
+        }
+    }
+
+    void onDelete(Interval interval) {
+        if (!documents.isEmpty()) {
+            documents.subMap(interval.start(), interval.end()).replaceAll((position, document) -> ABSENT);
+        }
+    }
+
+    private WorkingSet load(StoreView view, int lane) {
+        long jsonBytes = 0;
+        for (Position position : patchedPositions) {
+            StoredDocument stored = view.findDocument(lane, position);
+            boolean keepsJson = stored == null || jsonBytes <= Limits.MAX_BATCH_BYTES;
+            documents.put(
+                    position,
+                    keepsJson
+                            ? Document.of(stored)
+                            : new Document(Objects.requireNonNull(stored).version(), null));
+            jsonBytes += stored == null ? 0 : stored.json().length;
+        }
+        for (Map.Entry<Position, Document> entry : documents.entrySet()) {
+            if (!patchedPositions.contains(entry.getKey())) {
+                entry.setValue(new Document(
+                        Document.of(view.findDocument(lane, entry.getKey())).version(), null));
+            }
+        }
+        if (lastPositionQuery != null) {
+            try (DocumentCursor cursor = view.openCursor(lane, lastPositionQuery, true)) {
+                lastPosition = cursor.advance();
+            }
+        }
+        return this;
+    }
+}

@@ -1,0 +1,241 @@
+package io.arcstore.node.store;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Limits;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Usage;
+import io.arcstore.node.NodeOptions;
+import io.arcstore.node.core.DeferredTask;
+import io.arcstore.node.port.DocumentStore;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreOperation.DeleteDocument;
+import io.arcstore.node.port.StoreOperation.DeleteInterval;
+import io.arcstore.node.port.StoreOperation.PutDocument;
+import io.arcstore.node.port.StoreOperation.PutMetadata;
+import io.arcstore.node.port.StoreSnapshot;
+import io.arcstore.node.port.StoreView;
+import io.arcstore.node.store.ScanExecutor.KnownInterval;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applied state as the event loop sees it: every change is visible at once, although it reaches the
+ * {@link DocumentStore} later, in a batch, and no call blocks.
+ *
+ * <p>A batch is cut only between log entries and ends with the state of each arc that it changed, so a crash leaves every
+ * arc at some applied index. A read that misses the cache waits for the batch that last changed its root.
+ */
+public final class BufferedStore {
+    /** Scans stop after this many bytes, so that the reply stays within its limit with one more document. */
+    public static final long MAX_SCAN_BYTES = Limits.MAX_REPLY_BYTES - Limits.MAX_DOCUMENT_BYTES;
+
+    private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long BATCH_BYTES = 1 << 20;
+    private static final int ROOT_BUCKET_COUNT = 1 << 15;
+
+    private final DocumentStore store;
+    private final RootCache cache;
+    private final long maxUnwrittenBytes;
+    private final DeferredTask submitTask;
+    /** For each bucket of root hashes, the number of the batch that last changed one of its roots. */
+    private final long[] lastBatchNumbers = new long[ROOT_BUCKET_COUNT];
+
+    private final Deque<Batch> unwrittenBatches = new ArrayDeque<>();
+    private Batch openBatch = new Batch(1);
+    private long unwrittenBytes;
+    private long lastCacheId;
+
+    private static final class Batch {
+        final long number;
+        final List<StoreOperation> operations = new ArrayList<>();
+        final List<Runnable> beforeSubmit = new ArrayList<>();
+        final List<Runnable> afterWrite = new ArrayList<>();
+        long byteCount;
+
+        Batch(long number) {
+            this.number = number;
+        }
+    }
+
+    private record CacheFill(List<ScanResult> results, List<KnownInterval> knownIntervals) {}
+
+    public BufferedStore(DocumentStore store, Scheduler scheduler, NodeOptions options) {
+        this.store = store;
+        this.cache = new RootCache(options.cacheBytes());
+        this.maxUnwrittenBytes = Math.max(4 * BATCH_BYTES, options.retainedLogBytes() / 4);
+        this.submitTask = new DeferredTask(scheduler, BATCH_DELAY_NANOS, this::submit);
+    }
+
+    /** Returns a keyspace that shares no cache entry with an earlier one. */
+    public Keyspace createKeyspace(Arc arc) {
+        return new Keyspace(arc.id(), arc.extent().getLane(), ++lastCacheId);
+    }
+
+    public void putDocument(Keyspace keyspace, StoredDocument document) {
+        change(
+                keyspace,
+                document.position(),
+                new PutDocument(keyspace.arcId(), keyspace.lane(), document),
+                document.getByteCount());
+    }
+
+    public void deleteDocument(Keyspace keyspace, Position position) {
+        change(
+                keyspace,
+                position,
+                new DeleteDocument(keyspace.arcId(), keyspace.lane(), position),
+                position.bytes().length);
+    }
+
+    /** Deletes a non-empty {@code interval} inside the root of {@code position}. */
+    public void deleteInRoot(Keyspace keyspace, Position position, Interval interval) {
+        change(
+                keyspace,
+                position,
+                new DeleteInterval(keyspace.arcId(), keyspace.lane(), interval),
+                position.bytes().length);
+    }
+
+    public void putMetadata(byte[] key, byte[] value) {
+        add(new PutMetadata(key, value), value.length);
+    }
+
+    /** Adds an operation that bypasses the cache. Documents that it changes may be read only after a {@link #flush}. */
+    public void add(StoreOperation operation, long byteCount) {
+        openBatch.operations.add(operation);
+        openBatch.byteCount += byteCount;
+        unwrittenBytes += byteCount;
+        submitTask.request();
+    }
+
+    /** Runs {@code task} just before the open batch is submitted, so that it can add its metadata once per batch. */
+    public void runBeforeSubmit(Runnable task) {
+        openBatch.beforeSubmit.add(task);
+        submitTask.request();
+    }
+
+    /** Submits the open batch if it is large. The caller is between two log entries. */
+    public void submitIfFull() {
+        if (openBatch.byteCount >= BATCH_BYTES) {
+            submit();
+        }
+    }
+
+    /** Returns whether the unwritten bytes exceed {@code shareOfLimit} of their limit, so that the caller should wait. */
+    public boolean isBackedUp(double shareOfLimit) {
+        return unwrittenBytes > shareOfLimit * maxUnwrittenBytes;
+    }
+
+    /** Runs {@code task} once every change so far has been written, which may be at once. */
+    public void runAfterWrites(Runnable task) {
+        runAfterBatch(openBatch.number, task);
+    }
+
+    public void flush(Runnable onDurable) {
+        submit();
+        store.flush(onDurable);
+    }
+
+    /** Opens a snapshot of exactly the changes so far. */
+    public StoreSnapshot openSnapshot() {
+        submit();
+        return store.openSnapshot();
+    }
+
+    public Usage getUsage(long arcId) {
+        return store.getUsage(arcId);
+    }
+
+    public boolean isUsageExact(long arcId) {
+        return store.isUsageExact(arcId);
+    }
+
+    /** Returns the results of scans inside one root if the cache holds all that they need. */
+    public @Nullable List<ScanResult> scanCache(Keyspace keyspace, long rootHash, List<Scan> scans) {
+        return cache.scan(keyspace, rootHash, scans);
+    }
+
+    /** Runs scans inside one root against the store, and caches what they read. */
+    public void scanRoot(Keyspace keyspace, long rootHash, List<Scan> scans, Consumer<List<ScanResult>> callback) {
+        Consumer<List<KnownInterval>> cacheFiller = cache.startFill(keyspace, rootHash);
+        readRoots(
+                new long[] {rootHash},
+                view -> {
+                    List<KnownInterval> knownIntervals = new ArrayList<>();
+                    return new CacheFill(
+                            new ScanExecutor(view, keyspace.lane(), MAX_SCAN_BYTES, knownIntervals).run(scans),
+                            knownIntervals);
+                },
+                fill -> {
+                    cacheFiller.accept(fill.knownIntervals());
+                    callback.accept(fill.results());
+                });
+    }
+
+    /** Runs {@code task} on a view that has every change so far to the given roots, and perhaps later changes. */
+    public <T> void readRoots(long[] rootHashes, Function<StoreView, T> task, Consumer<T> callback) {
+        long batchNumber = 0;
+        for (long rootHash : rootHashes) {
+            batchNumber = Math.max(batchNumber, lastBatchNumbers[getBucket(rootHash)]);
+        }
+        runAfterBatch(batchNumber, () -> store.read(task, callback));
+    }
+
+    /** Runs {@code task} at low priority on a view of exactly the changes so far. */
+    public <T> void readSnapshot(Function<StoreView, T> task, Consumer<T> callback) {
+        StoreSnapshot snapshot = openSnapshot();
+        snapshot.read(task, callback);
+        snapshot.close();
+    }
+
+    private void change(Keyspace keyspace, Position position, StoreOperation operation, long byteCount) {
+        long rootHash = position.getRootHash();
+        lastBatchNumbers[getBucket(rootHash)] = openBatch.number;
+        cache.apply(keyspace, rootHash, operation);
+        add(operation, byteCount);
+    }
+
+    private void runAfterBatch(long batchNumber, Runnable task) {
+        if (batchNumber == openBatch.number) {
+            submit();
+        }
+        for (Batch batch : unwrittenBatches.reversed()) {
+            if (batch.number <= batchNumber) {
+                batch.afterWrite.add(task);
+                return;
+            }
+        }
+        task.run();
+    }
+
+    private void submit() {
+        Batch batch = openBatch;
+        batch.beforeSubmit.forEach(Runnable::run);
+        batch.beforeSubmit.clear();
+        if (batch.operations.isEmpty()) {
+            return;
+        }
+        openBatch = new Batch(batch.number + 1);
+        unwrittenBatches.addLast(batch);
+        store.write(batch.operations, () -> {
+            unwrittenBatches.removeFirst();
+            unwrittenBytes -= batch.byteCount;
+            batch.afterWrite.forEach(Runnable::run);
+        });
+    }
+
+    private static int getBucket(long rootHash) {
+        return (int) rootHash & (ROOT_BUCKET_COUNT - 1);
+    }
+}

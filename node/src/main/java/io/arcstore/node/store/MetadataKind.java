@@ -1,0 +1,28 @@
+package io.arcstore.node.store;
+
+import java.nio.ByteBuffer;
+
+/** The kinds of metadata in the document store. A key is the prefix of its kind, an arc id and a sequence number. */
+public enum MetadataKind {
+    /** The header of the topology at (0, 0), and each placement at (its arc id, 1). */
+    TOPOLOGY(1),
+    ARC_STATE(2),
+    /** Results of writes, by the highest log index among them. */
+    WRITE_RESULTS(3),
+    /** The descriptor of a snapshot whose documents are only partly stored. */
+    PARTIAL_SNAPSHOT(4);
+
+    final byte prefix;
+
+    MetadataKind(int prefix) {
+        this.prefix = (byte) prefix;
+    }
+
+    public byte[] createKey(long arcId, long sequence) {
+        return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+                .put(prefix)
+                .putLong(arcId)
+                .putLong(sequence)
+                .array();
+    }
+}

@@ -1,0 +1,114 @@
+package io.arcstore.node.store;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Limits;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.port.DocumentCursor;
+import io.arcstore.node.port.StoreView;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the scans of one read against a view. It serves both the store and the cache. */
+public final class ScanExecutor {
+    /** The bytes that each document adds to a reply beyond its logical size, at most. */
+    private static final int DOCUMENT_OVERHEAD_BYTES = 16;
+
+    private final StoreView view;
+    private final int lane;
+    private final @Nullable List<KnownInterval> knownIntervals;
+    private long remainingBytes;
+
+    /** An interval with all of its documents, in ascending order. */
+    record KnownInterval(Interval interval, List<StoredDocument> documents) {}
+
+    /** If {@code knownIntervals} is given, the executor adds to it each interval that it has seen completely. */
+    ScanExecutor(StoreView view, int lane, long maxBytes, @Nullable List<KnownInterval> knownIntervals) {
+        this.view = view;
+        this.lane = lane;
+        this.remainingBytes = maxBytes;
+        this.knownIntervals = knownIntervals;
+    }
+
+    /** Runs {@code scans}. They stop at the first document that starts after {@code maxBytes} in total. */
+    public static List<ScanResult> runScans(StoreView view, int lane, List<Scan> scans, long maxBytes) {
+        return new ScanExecutor(view, lane, maxBytes, null).run(scans);
+    }
+
+    List<ScanResult> run(List<Scan> scans) {
+        List<ScanResult> results = new ArrayList<>(scans.size());
+        for (Scan scan : scans) {
+            results.add(scan.interval().isEmpty() ? new ScanResult(List.of(), false) : run(scan));
+        }
+        return results;
+    }
+
+    private ScanResult run(Scan scan) {
+        Interval interval = scan.interval();
+        if (isSingleDocument(interval)
+                && scan.limit() > 0
+                && remainingBytes > 0
+                && scan.maxSegmentCount() >= Limits.MAX_COORDINATE_SEGMENTS) {
+            StoredDocument document = view.findDocument(lane, interval.start());
+            List<StoredDocument> documents = document == null ? List.of() : List.of(countBytes(document));
+            if (knownIntervals != null) {
+                knownIntervals.add(new KnownInterval(interval, documents));
+            }
+            return new ScanResult(documents, false);
+        }
+        try (DocumentCursor cursor = view.openCursor(lane, interval, scan.isDescending())) {
+            return iterate(scan, cursor);
+        }
+    }
+
+    private ScanResult iterate(Scan scan, DocumentCursor cursor) {
+        List<StoredDocument> documents = new ArrayList<>();
+        boolean hasSkipped = false;
+        Position position;
+        while ((position = cursor.advance()) != null) {
+            Position ancestor = PositionCodec.truncate(position, scan.maxSegmentCount());
+            if (ancestor.bytes().length < position.bytes().length) {
+                hasSkipped = true;
+                cursor.skipTo(scan.isDescending() ? ancestor.getSuccessor() : ancestor.getSubtreeEnd());
+            } else if (documents.size() < scan.limit() && remainingBytes > 0) {
+                documents.add(countBytes(cursor.getDocument()));
+            } else {
+                break;
+            }
+        }
+        if (knownIntervals != null && !hasSkipped) {
+            knownIntervals.add(createKnownInterval(scan, documents, position == null ? null : cursor.getDocument()));
+        }
+        return new ScanResult(documents, position != null);
+    }
+
+    /** The interval includes {@code next}, the document after the result, so that the cache can tell that there are more. */
+    private static KnownInterval createKnownInterval(
+            Scan scan, List<StoredDocument> documents, @Nullable StoredDocument next) {
+        Interval interval = scan.interval();
+        List<StoredDocument> known = new ArrayList<>(documents);
+        if (next != null) {
+            known.add(next);
+            interval = scan.isDescending()
+                    ? new Interval(next.position(), interval.end())
+                    : new Interval(interval.start(), next.position().getSuccessor());
+        }
+        return new KnownInterval(interval, scan.isDescending() ? known.reversed() : known);
+    }
+
+    private StoredDocument countBytes(StoredDocument document) {
+        remainingBytes -= document.getByteCount() + DOCUMENT_OVERHEAD_BYTES;
+        return document;
+    }
+
+    private static boolean isSingleDocument(Interval interval) {
+        byte[] end = interval.end().bytes();
+        return end.length == interval.start().bytes().length + 1
+                && end[end.length - 1] == 0
+                && interval.end().startsWith(interval.start());
+    }
+}

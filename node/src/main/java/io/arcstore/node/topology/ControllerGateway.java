@@ -1,0 +1,168 @@
+package io.arcstore.node.topology;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Position;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.controller.Controller;
+import io.arcstore.node.controller.ControllerHost;
+import io.arcstore.node.controller.StatusReporter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.StoreSnapshot;
+import io.arcstore.node.read.ReadBarrier;
+import io.arcstore.node.read.ReadConfirmer;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.Refusals;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scheduler;
+import io.arcstore.raft.Entry;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Runs the controller and the status reporter on a node, and routes the requests for the controller. */
+public final class ControllerGateway implements ControllerHost {
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final TopologyService topologyService;
+    private final ReadConfirmer confirmer;
+    private final Supplier<Response.NodeStatus> statusSupplier;
+    private final Refusals refusals;
+    private final ControllerStore store;
+    private final Controller controller;
+    private final StatusReporter reporter;
+
+    public ControllerGateway(
+            NodeContext context,
+            ReplicaSet replicas,
+            TopologyService topologyService,
+            ReadConfirmer confirmer,
+            Supplier<Response.NodeStatus> statusSupplier) {
+        this.context = context;
+        this.replicas = replicas;
+        this.topologyService = topologyService;
+        this.confirmer = confirmer;
+        this.statusSupplier = statusSupplier;
+        this.refusals = new Refusals(context, replicas);
+        this.store = new ControllerStore(context, replicas);
+        this.controller = new Controller(this);
+        this.reporter = new StatusReporter(this);
+    }
+
+    /** Starts once the node has a topology. */
+    public void start() {
+        controller.start();
+        reporter.start();
+    }
+
+    public void runMaintenance() {
+        store.loadIfLeading();
+    }
+
+    public void onArcChanged(long arcId) {
+        if (arcId == Arc.CONTROLLER_ID) {
+            context.scheduler().defer(store::loadIfLeading);
+        }
+        reporter.onArcChanged();
+    }
+
+    public void onRequest(ControllerRequest request, Consumer<Response> responder) {
+        ArcReplica replica = replicas.find(Arc.CONTROLLER_ID);
+        long term = getControllerTerm();
+        if (replica == null || term == 0) {
+            responder.accept(createNotLeader());
+        } else if (request instanceof ControllerRequest.ConfirmTopology confirm) {
+            confirmer.confirm(
+                    new ReadBarrier(replica, Entry.ALL_KEYS, context.getNanos() + ReadConfirmer.TIMEOUT_NANOS) {
+                        @Override
+                        protected void onPassed(ArcStateMachine machine) {
+                            // Only a leader adopts each epoch as it applies it.
+                            responder.accept(
+                                    getControllerTerm() == term
+                                            ? new Response.TopologyResult(
+                                                    getTopology().getDeltaSince(confirm.baseEpoch()))
+                                            : createNotLeader());
+                        }
+
+                        @Override
+                        protected void onFailed(ErrorCode code, String reason) {
+                            responder.accept(createNotLeader());
+                        }
+                    });
+        } else {
+            controller.onRequest(request, responder);
+        }
+    }
+
+    @Override
+    public String getNodeId() {
+        return context.nodeId();
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+        return context.scheduler();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return context.random();
+    }
+
+    @Override
+    public Topology getTopology() {
+        return context.topology().get();
+    }
+
+    @Override
+    public Response.NodeStatus getNodeStatus() {
+        return statusSupplier.get();
+    }
+
+    @Override
+    public long getControllerTerm() {
+        return store.getControllerTerm();
+    }
+
+    @Override
+    public void commit(TopologyDelta delta, Consumer<Boolean> onComplete) {
+        store.commit(delta, onComplete);
+    }
+
+    @Override
+    public void call(String nodeId, Request request, long timeoutNanos, Consumer<Response> callback) {
+        context.calls().call(nodeId, request, timeoutNanos, callback);
+    }
+
+    @Override
+    public void callController(ControllerRequest request, long timeoutNanos, Consumer<Response> callback) {
+        topologyService.callController(request, timeoutNanos, callback);
+    }
+
+    @Override
+    public <T> void compute(Supplier<T> task, Consumer<T> callback) {
+        context.store().readRoots(new long[0], view -> task.get(), callback);
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot() {
+        return context.store().openSnapshot();
+    }
+
+    @Override
+    public List<Position> getRecentWritePositions(long arcId) {
+        ArcReplica replica = replicas.find(arcId);
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        return machine == null ? List.of() : machine.getWriteSample().getPositions();
+    }
+
+    private Response createNotLeader() {
+        return refusals.createNotOwner(Arc.CONTROLLER_ID, null, "does not lead the controller,");
+    }
+}

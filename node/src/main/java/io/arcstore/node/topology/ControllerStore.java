@@ -1,0 +1,165 @@
+package io.arcstore.node.topology;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Limits;
+import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.controller.ControllerHost;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.core.TopologyCache;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Outcome;
+import io.arcstore.node.store.ScanExecutor;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
+import io.arcstore.protocol.Scan;
+import io.arcstore.raft.Entry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the topology as documents of the controller's arc, so that the controller is replicated, recovered and moved by
+ * the same code as any data. One document is the header, whose version is the epoch; one more holds each placement.
+ */
+public final class ControllerStore {
+    private static final Position HEADER_POSITION = createPosition(-1);
+
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    /** The Raft term for which the stored topology is loaded or being loaded. */
+    private long raftTerm;
+
+    private long loadCount;
+    private boolean isLoaded;
+
+    public ControllerStore(NodeContext context, ReplicaSet replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    /** Returns the documents with which the arc is created. */
+    public static List<StoredDocument> createInitialDocuments(Topology topology) {
+        return createMutations(topology, topology.getDeltaSince(0)).stream()
+                .map(put -> new StoredDocument(put.position(), topology.getEpoch(), put.json()))
+                .toList();
+    }
+
+    /** See {@link ControllerHost#getControllerTerm}. */
+    public long getControllerTerm() {
+        ArcReplica replica = findLeadingReplica();
+        return isLoaded && replica != null && replica.getRaft().getTerm() == raftTerm ? loadCount : 0;
+    }
+
+    /** Loads the stored topology if this node has become the leader of the controller. */
+    public void loadIfLeading() {
+        ArcReplica replica = findLeadingReplica();
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (replica == null
+                || machine == null
+                || !replica.isApplied()
+                || replica.getRaft().getTerm() == raftTerm) {
+            return;
+        }
+        raftTerm = replica.getRaft().getTerm();
+        isLoaded = false;
+        long load = ++loadCount;
+        List<Scan> scans = List.of(
+                new Scan(Arc.CONTROLLER_EXTENT.interval(), false, Integer.MAX_VALUE, Limits.MAX_COORDINATE_SEGMENTS));
+        context.store()
+                .readSnapshot(
+                        view -> {
+                            List<StoredDocument> documents = ScanExecutor.runScans(view, 0, scans, Long.MAX_VALUE)
+                                    .getFirst()
+                                    .documents();
+                            return TopologyCache.decodeTopology(
+                                    documents.stream().map(StoredDocument::json).toList());
+                        },
+                        whole -> {
+                            context.topology().adopt(whole);
+                            isLoaded |= load == loadCount;
+                        });
+    }
+
+    /** See {@link ControllerHost#commit}. */
+    public void commit(TopologyDelta delta, Consumer<Boolean> onComplete) {
+        ArcReplica replica = findLeadingReplica();
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        Topology current = context.topology().get();
+        if (replica == null
+                || machine == null
+                || getControllerTerm() == 0
+                || !replica.getRaft().canPropose()
+                || delta.baseEpoch() != current.getEpoch()) {
+            context.scheduler().defer(() -> onComplete.accept(false));
+            return;
+        }
+        // Entries of this leader that are not applied yet may change the epoch of the arc, but never its positions.
+        RequestId id = new RequestId(context.random().nextLong(), delta.epoch());
+        Request.Write write = new Request.Write(
+                Arc.CONTROLLER_ID,
+                Long.MAX_VALUE,
+                id,
+                Long.MAX_VALUE,
+                false,
+                false,
+                Position.MAX,
+                createMutations(current.apply(delta), delta));
+        replica.propose(
+                Entry.ALL_KEYS, new Command.ApplyWrite(context.scheduler().getWallClockMillis(), write), outcome -> {
+                    boolean isCommitted = outcome instanceof Outcome.Applied;
+                    if (isCommitted) {
+                        context.topology().adopt(delta);
+                        broadcast(delta, current);
+                    }
+                    onComplete.accept(isCommitted);
+                });
+    }
+
+    /** Sends a delta to the members before it, so that a removed node learns of its removal. New members ask for it. */
+    private void broadcast(TopologyDelta delta, Topology previous) {
+        for (Member member : previous.getCluster().members()) {
+            if (!member.id().equals(context.nodeId())) {
+                context.outbox().sendLarge(member.id(), new PeerMessage.TopologyUpdate(delta));
+            }
+        }
+    }
+
+    private @Nullable ArcReplica findLeadingReplica() {
+        ArcReplica replica = replicas.find(Arc.CONTROLLER_ID);
+        return replica != null && replica.getRaft().isEstablishedLeader() ? replica : null;
+    }
+
+    private static List<Mutation> createMutations(Topology next, TopologyDelta delta) {
+        List<Mutation> mutations = new ArrayList<>();
+        mutations.add(
+                new Mutation(Mutation.Kind.PUT, HEADER_POSITION, TopologyCache.encodeHeader(next), delta.baseEpoch()));
+        for (Placement placement : delta.placements()) {
+            mutations.add(new Mutation(
+                    Mutation.Kind.PUT,
+                    createPosition(placement.arc().id()),
+                    TopologyCache.encodePlacement(placement),
+                    Mutation.ANY_VERSION));
+        }
+        return mutations;
+    }
+
+    private static Position createPosition(long arcId) {
+        byte[] prefix = Position.MAX.bytes();
+        return new Position(ByteBuffer.allocate(prefix.length + Long.BYTES)
+                .put(prefix)
+                .putLong(arcId + 1)
+                .array());
+    }
+}

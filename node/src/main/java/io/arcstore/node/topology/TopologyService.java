@@ -1,0 +1,127 @@
+package io.arcstore.node.topology;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.node.controller.ControllerHost;
+import io.arcstore.node.core.DeferredTask;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaEnvironment;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.PeerMessage.TopologyQuery;
+import io.arcstore.protocol.PeerMessage.TopologyUpdate;
+import io.arcstore.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the topology of this node current, serves it to others, and finds the leader of the controller. */
+public final class TopologyService {
+    private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long CONFIRM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long CONFIRM_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    /** An election that asked for a confirmation has long given up after this many attempts. */
+    private static final int MAX_CONFIRM_ATTEMPTS = 20;
+
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final DeferredTask confirmTask;
+    private List<Confirmation> confirmations = new ArrayList<>();
+    private boolean isConfirming;
+    private long nextQueryNanos;
+    private @Nullable String controllerHint;
+    private int failedCallCount;
+
+    private record Confirmation(Runnable onCurrent, int attemptCount) {}
+
+    public TopologyService(NodeContext context, ReplicaSet replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        this.confirmTask = new DeferredTask(context.scheduler(), 0, this::startConfirmation);
+        this.nextQueryNanos = context.getNanos();
+    }
+
+    /** Fetches the missing epochs from a peer that is ahead. */
+    public void onPeerEpoch(String peerId, long peerEpoch) {
+        long epoch = context.topology().get().getEpoch();
+        if (peerEpoch > epoch && context.getNanos() - nextQueryNanos >= 0) {
+            nextQueryNanos = context.getNanos() + QUERY_INTERVAL_NANOS;
+            context.outbox().send(peerId, new TopologyQuery(epoch));
+        }
+    }
+
+    public void onQuery(String peerId, TopologyQuery query) {
+        context.outbox()
+                .sendLarge(peerId, new TopologyUpdate(context.topology().get().getDeltaSince(query.baseEpoch())));
+    }
+
+    /** See {@link ReplicaEnvironment#confirmTopology}. One call to the controller serves all who asked before it. */
+    public void confirmTopology(Runnable onCurrent) {
+        confirmations.add(new Confirmation(onCurrent, 0));
+        confirmTask.request();
+    }
+
+    /** See {@link ControllerHost#callController}. */
+    public void callController(ControllerRequest request, long timeoutNanos, Consumer<Response> callback) {
+        String nodeId = chooseControllerNode();
+        context.calls().call(nodeId, request, timeoutNanos, response -> {
+            controllerHint = nodeId;
+            if (response instanceof Response.TopologyResult result) {
+                context.topology().adopt(result.delta());
+            }
+            if (response instanceof Response.Refusal refusal
+                    && (refusal.code() == ErrorCode.NOT_OWNER || refusal.code() == ErrorCode.OUTCOME_UNKNOWN)) {
+                controllerHint = refusal.leaderHint();
+                failedCallCount++;
+            }
+            callback.accept(response);
+        });
+    }
+
+    private String chooseControllerNode() {
+        ArcReplica replica = replicas.find(Arc.CONTROLLER_ID);
+        String leaderId = replica == null ? null : replica.getRaft().getLeaderId();
+        if (leaderId != null
+                && (leaderId.equals(context.nodeId())
+                        || context.peers().getState(leaderId).isReachable())) {
+            return leaderId;
+        }
+        List<String> candidates =
+                context.topology().get().getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes();
+        return controllerHint != null
+                ? controllerHint
+                : candidates.get(Math.floorMod(failedCallCount, candidates.size()));
+    }
+
+    private void startConfirmation() {
+        if (isConfirming || confirmations.isEmpty()) {
+            return;
+        }
+        isConfirming = true;
+        List<Confirmation> started = confirmations;
+        confirmations = new ArrayList<>();
+        callController(
+                new ControllerRequest.ConfirmTopology(context.topology().get().getEpoch()),
+                CONFIRM_TIMEOUT_NANOS,
+                response -> {
+                    if (response instanceof Response.TopologyResult) {
+                        started.forEach(confirmation -> confirmation.onCurrent().run());
+                        endConfirmation();
+                    } else {
+                        started.stream()
+                                .filter(failed -> failed.attemptCount() < MAX_CONFIRM_ATTEMPTS)
+                                .forEach(failed -> confirmations.add(
+                                        new Confirmation(failed.onCurrent(), failed.attemptCount() + 1)));
+                        context.scheduler().schedule(CONFIRM_RETRY_NANOS, this::endConfirmation);
+                    }
+                });
+    }
+
+    private void endConfirmation() {
+        isConfirming = false;
+        confirmTask.request();
+    }
+}

@@ -1,0 +1,192 @@
+package io.arcstore.node.write;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Fence;
+import io.arcstore.model.Placement;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.Refusals;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Admits the writes of clients to the log of their arc, and answers with what the state machine decided.
+ *
+ * <p>A first attempt may be refused here, since it then never reaches a log. A retry is refused here only for this
+ * attempt: an earlier one may still be on its way, so only the log can make a refusal final.
+ */
+public final class WriteService {
+    /** How long a write waits for a transfer of the leadership, a transaction, or an order that the arc is about to apply. */
+    private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final Refusals refusals;
+
+    public WriteService(NodeContext context, ReplicaSet replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        this.refusals = new Refusals(context, replicas);
+    }
+
+    public void onWrite(Request.Write write, Consumer<Response> responder) {
+        context.counters().increment(Counter.WRITES);
+        ArcReplica replica = write.arcId() == Arc.CONTROLLER_ID ? null : replicas.find(write.arcId());
+        if (replica == null || !replica.getRaft().isLeader()) {
+            responder.accept(refusals.createNotOwner(write.arcId(), write.root(), "does not lead"));
+            return;
+        }
+        if (replica.isOverloaded()) {
+            responder.accept(refusals.createOverloaded(write.arcId()));
+            return;
+        }
+        try {
+            WriteValidator.validate(
+                    write, context.topology().get().getSettings().rootDepths());
+        } catch (ArcstoreException invalid) {
+            responder.accept(refusals.create(
+                    write.arcId(),
+                    null,
+                    new Outcome.Refused(invalid.getCode(), String.valueOf(invalid.getMessage()), true)));
+            return;
+        }
+        new PendingWrite(replica, write, responder).admit();
+    }
+
+    private final class PendingWrite {
+        private final ArcReplica replica;
+        private final Request.Write write;
+        private final Consumer<Response> responder;
+        private final long deadlineNanos = context.getNanos() + WAIT_NANOS;
+        /** Whether this attempt may have opened a transaction, after which no refusal may claim that it had no effect. */
+        private boolean mayHaveStarted;
+
+        PendingWrite(ArcReplica replica, Request.Write write, Consumer<Response> responder) {
+            this.replica = replica;
+            this.write = write;
+            this.responder = responder;
+        }
+
+        void admit() {
+            ArcStateMachine machine = replica.findMachine();
+            if (machine == null || !replica.getRaft().isLeader()) {
+                refuse(ErrorCode.NOT_OWNER, "node " + context.nodeId() + " no longer leads arc " + write.arcId());
+                return;
+            }
+            // The applied state can be behind the log, so of a retry it proves only a recorded result.
+            Outcome early = write.isRetry() ? machine.getResults().find(write.id()) : machine.screenWrite(write);
+            if (early != null) {
+                respond(early);
+            } else if (mustWait()) {
+                awaitAdmission();
+            } else if (!write.isRetry() && !mayHaveStarted && isFenced(machine)) {
+                respond(machine.createDrainingRefusal());
+            } else if (addsData() && isAnyDiskFull(machine.getArc())) {
+                refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
+            } else {
+                replica.propose(
+                        write.root().getRootHash(),
+                        new Command.ApplyWrite(context.scheduler().getWallClockMillis(), write),
+                        this::respond);
+            }
+        }
+
+        private void awaitAdmission() {
+            if (context.getNanos() - deadlineNanos >= 0) {
+                refuse(
+                        ErrorCode.UNAVAILABLE,
+                        "arc " + write.arcId() + " is busy with a transaction or a change of its placement");
+            } else {
+                replica.await(() -> !mustWait(), deadlineNanos, this::admit);
+            }
+        }
+
+        private boolean mustWait() {
+            ArcStateMachine machine = replica.findMachine();
+            if (machine == null
+                    || !replica.getRaft().isLeader()
+                    || machine.getResults().find(write.id()) != null) {
+                return false;
+            }
+            Placement placement = replica.findPlacement();
+            Arc arc = machine.getArc();
+            boolean isFencePending = placement != null
+                    && placement.desiredFence().epoch() > arc.fence().epoch();
+            boolean isSplitPending = placement != null
+                    && placement.split() != null
+                    && placement.split().epoch() > arc.splitEpoch();
+            return !replica.getRaft().canPropose()
+                    || machine.isBlocked(write)
+                    || write.arcEpoch() > arc.getEpoch()
+                    || (isFencePending && arc.fence().isClosed())
+                    || (write.isCrossArc() && (isFencePending || isSplitPending));
+        }
+
+        private boolean isFenced(ArcStateMachine machine) {
+            Placement placement = replica.findPlacement();
+            Fence applied = machine.getArc().fence();
+            return (placement != null && placement.desiredFence().epoch() > applied.epoch()
+                            ? placement.desiredFence()
+                            : applied)
+                    .isClosed();
+        }
+
+        private boolean addsData() {
+            for (Mutation mutation : write.mutations()) {
+                if (mutation.json().length > 0) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private boolean isAnyDiskFull(Arc arc) {
+            for (String ownerId : arc.owners()) {
+                if (context.peers().isDiskFull(ownerId)) {
+                    return true;
+                }
+            }
+            return context.peers().getOwnHealth().isDiskFull();
+        }
+
+        private void refuse(ErrorCode code, String message) {
+            respond(new Outcome.Refused(code, message, false));
+        }
+
+        private void respond(Outcome outcome) {
+            switch (outcome) {
+                case Outcome.Applied applied -> {
+                    ArcStateMachine machine = replica.findMachine();
+                    responder.accept(new Response.WriteResult(
+                            context.topology().get().getEpoch(),
+                            machine == null ? 0 : machine.getAppliedIndex(),
+                            applied.version()));
+                }
+                case Outcome.Refused refused -> {
+                    boolean isUnknown = mayHaveStarted && !refused.isFinal();
+                    responder.accept(refusals.create(
+                            write.arcId(),
+                            write.root(),
+                            isUnknown
+                                    ? new Outcome.Refused(ErrorCode.OUTCOME_UNKNOWN, refused.message(), false)
+                                    : refused));
+                }
+                case Outcome.Blocked blocked -> {
+                    mayHaveStarted |= write.isCrossArc();
+                    awaitAdmission();
+                }
+                default -> throw new IllegalStateException("write " + write.id() + " has the outcome " + outcome);
+            }
+        }
+    }
+}

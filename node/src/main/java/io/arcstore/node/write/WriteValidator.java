@@ -1,0 +1,68 @@
+package io.arcstore.node.write;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Limits;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.json.JsonDocuments;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Request;
+import java.util.List;
+
+/** Checks everything about a write that does not depend on the state, so that no invalid entry reaches a log. */
+final class WriteValidator {
+    private WriteValidator() {}
+
+    /** Throws an {@link ArcstoreException} that names the first problem. */
+    static void validate(Request.Write write, RootDepths rootDepths) {
+        List<Mutation> mutations = write.mutations();
+        if (mutations.isEmpty() || mutations.size() > Limits.MAX_BATCH_OPERATIONS) {
+            throw new ArcstoreException(
+                    mutations.isEmpty() ? ErrorCode.INVALID_REQUEST : ErrorCode.TOO_LARGE,
+                    "the write has " + mutations.size() + " operations; expected 1 to " + Limits.MAX_BATCH_OPERATIONS);
+        }
+        long byteCount = 0;
+        for (Mutation mutation : mutations) {
+            byteCount += mutation.json().length;
+        }
+        if (byteCount > Limits.MAX_BATCH_BYTES) {
+            throw new ArcstoreException(
+                    ErrorCode.TOO_LARGE,
+                    "the write has " + byteCount + " bytes of documents; the limit is " + Limits.MAX_BATCH_BYTES);
+        }
+        for (Mutation mutation : mutations) {
+            validateMutation(mutation, write.root(), rootDepths);
+        }
+    }
+
+    private static void validateMutation(Mutation mutation, Position root, RootDepths rootDepths) {
+        Position position = mutation.position();
+        Coordinate coordinate = PositionCodec.decode(position);
+        if (!PositionCodec.encode(coordinate, rootDepths).equals(position)) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_COORDINATE,
+                    "position " + position + " is not the encoding of '" + coordinate + "'");
+        }
+        if (!PositionCodec.truncate(position, rootDepths.getDepth(coordinate)).equals(root)) {
+            throw new ArcstoreException(ErrorCode.NOT_LOCAL, "'" + coordinate + "' is outside the root of the write");
+        }
+        if (mutation.kind() == Mutation.Kind.DELETE_SUBTREE && rootDepths.isAboveRoot(coordinate)) {
+            throw new ArcstoreException(
+                    ErrorCode.NOT_LOCAL, "'" + coordinate + "' is above the root depth, so its subtree spans roots");
+        }
+        if (mutation.expectedVersion() < Mutation.ANY_VERSION) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "expectedVersion is " + mutation.expectedVersion() + "; expected -1 or more");
+        }
+        if (mutation.kind() == Mutation.Kind.PUT || mutation.kind() == Mutation.Kind.PATCH) {
+            JsonDocuments.validate(mutation.json());
+        } else if (mutation.json().length > 0) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST, "a " + mutation.kind() + " of '" + coordinate + "' takes no document");
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether mutations can be applied, in one arc or in several.
+ *
+ * @param lastVersion the highest version that the arcs have assigned
+ */
+public record Vote(long lastVersion, @Nullable Failure failure) {
+    /** Why the mutation at {@code mutationIndex} fails. */
+    public record Failure(int mutationIndex, ErrorCode code, String message) {}
+
+    /** Returns the vote of both together. The failure of the earlier mutation wins, as it would in a single arc. */
+    public Vote combine(Vote other) {
+        boolean keepsOwnFailure =
+                other.failure == null || (failure != null && failure.mutationIndex() <= other.failure.mutationIndex());
+        return new Vote(Math.max(lastVersion, other.lastVersion), keepsOwnFailure ? failure : other.failure);
+    }
+}
