@@ -1,0 +1,121 @@
+package io.arcstore.model.planner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** Changes the owners that must change whatever the balance: evacuating nodes, and shared zones or machines. */
+final class OwnerRepair {
+    private static final int LARGE_CLUSTER_NODE_COUNT = 50;
+
+    private final Layout layout;
+
+    OwnerRepair(Layout layout) {
+        this.layout = layout;
+    }
+
+    /** Empties the evacuating nodes. A replica stays if its arc is splitting or no node can receive it. */
+    void evacuateNodes(Map<String, String> replacements) {
+        for (PlannedNode donor : layout.nodes) {
+            String successorId = replacements.get(donor.getId());
+            if (donor.isEvacuating && successorId != null) {
+                handOverReplicas(donor, layout.getNode(successorId));
+            }
+        }
+        for (PlannedNode donor : layout.nodes) {
+            // The successor inherits the peers, so the replicas of a replaced node wait for it unless it has failed.
+            String successorId = replacements.get(donor.getId());
+            if (donor.isEvacuating && (successorId == null || !isAvoided(layout.getNode(successorId)))) {
+                List.copyOf(donor.copysets).forEach(copyset -> replaceOwner(copyset, donor, Integer.MAX_VALUE));
+            }
+        }
+    }
+
+    /** Replaces owners that share a zone or machine wherever another node shares less. */
+    void separateOwners() {
+        int changeCount;
+        do {
+            changeCount = layout.getChangeCount();
+            for (PlannedNode node : layout.nodes) {
+                List.copyOf(node.copysets).forEach(this::separateOwners);
+            }
+        } while (layout.getChangeCount() != changeCount);
+    }
+
+    /** Shrinks the controller's arc to what the remaining members allow, and grows it if {@code canGrow}. */
+    void resizeController(boolean canGrow) {
+        PlannedArc arc = layout.arcs.get(0);
+        int nodeCount = layout.getRemainingMembers().size();
+        int maxCount = nodeCount >= 5 ? 5 : nodeCount >= 3 ? 3 : 1;
+        boolean isLarge = layout.replicationFactor == 5 || nodeCount >= LARGE_CLUSTER_NODE_COUNT;
+        int minCount = Math.min(maxCount, isLarge ? 5 : 3);
+        List<PlannedNode> owners = new ArrayList<>(Arrays.asList(arc.copyset.owners));
+        if (owners.size() > maxCount) {
+            owners.sort(Comparator.comparing((PlannedNode node) -> node.isEvacuating)
+                    .thenComparing(node -> !node.isEligible));
+            layout.setOwners(arc, owners.subList(0, maxCount));
+        } else if (canGrow && owners.size() < minCount && layout.eligibleNodes.size() >= minCount) {
+            while (owners.size() < minCount) {
+                Copyset copyset = arc.copyset;
+                owners.add(layout.eligibleNodes.stream()
+                        .filter(node -> !copyset.hasOwner(node))
+                        .min(Comparator.comparingInt(node -> copyset.countConflicts(node, node)))
+                        .orElseThrow());
+                layout.setOwners(arc, owners);
+            }
+        }
+    }
+
+    private static boolean isAvoided(PlannedNode node) {
+        return !node.isEligible && !node.isEvacuating;
+    }
+
+    private void handOverReplicas(PlannedNode donor, PlannedNode successor) {
+        for (Copyset copyset : List.copyOf(donor.copysets)) {
+            if (!copyset.isFrozen() && copyset.canReplace(donor, successor)) {
+                List.copyOf(copyset.arcs).forEach(arc -> layout.moveReplica(arc, donor, successor));
+            }
+        }
+    }
+
+    private void separateOwners(Copyset copyset) {
+        List<PlannedNode> donors = new ArrayList<>(Arrays.asList(copyset.owners));
+        donors.sort(Comparator.comparingDouble(node -> -node.getExcess()));
+        for (PlannedNode donor : donors) {
+            int conflicts = copyset.countConflicts(donor, donor);
+            if (conflicts > 0) {
+                replaceOwner(copyset, donor, conflicts - 1);
+            }
+        }
+    }
+
+    /** Moves all replicas of {@code donor} in {@code copyset} to the nodes with the fewest conflicts. */
+    private void replaceOwner(Copyset copyset, PlannedNode donor, int maxConflicts) {
+        if (copyset.arcs.isEmpty() || copyset.isFrozen()) {
+            return;
+        }
+        List<PlannedNode> receivers = new ArrayList<>();
+        int leastConflicts = maxConflicts;
+        for (PlannedNode node : layout.eligibleNodes) {
+            int conflicts = copyset.countConflicts(node, donor);
+            if (conflicts <= leastConflicts && !copyset.hasOwner(node)) {
+                if (conflicts < leastConflicts) {
+                    receivers.clear();
+                    leastConflicts = conflicts;
+                }
+                receivers.add(node);
+            }
+        }
+        while (!receivers.isEmpty() && !copyset.arcs.isEmpty()) {
+            TransferSearch search = new TransferSearch(layout, TransferSearch.MANDATORY);
+            for (PlannedNode receiver : receivers) {
+                if (search.isPromising(donor, receiver)) {
+                    search.offerTransfer(copyset, donor, receiver);
+                }
+            }
+            search.applyBest();
+        }
+    }
+}

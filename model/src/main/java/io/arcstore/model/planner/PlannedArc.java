@@ -1,0 +1,63 @@
+package io.arcstore.model.planner;
+
+import io.arcstore.model.Extent;
+import io.arcstore.model.Placement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The mutable state of one arc during planning. Only {@link Layout} changes its owners. */
+final class PlannedArc {
+    final Placement placement;
+    final ArcLoad load;
+    /** The hash of the root of which this arc holds only a piece. */
+    final OptionalLong splitRoot;
+    /** The size for balancing, in bytes: see {@link ArcSizes}. */
+    final double size;
+
+    Copyset copyset;
+    PlannedNode leader;
+
+    PlannedArc(Placement placement, ArcLoad load, double size, Copyset copyset, PlannedNode leader) {
+        this.placement = placement;
+        this.load = load;
+        this.splitRoot = HashRanges.findSplitRoot(placement.arc().extent());
+        this.size = size;
+        this.copyset = copyset;
+        this.leader = leader;
+    }
+
+    long getId() {
+        return placement.arc().id();
+    }
+
+    Extent getExtent() {
+        return placement.arc().extent();
+    }
+
+    long getBytes() {
+        return load.usage().byteCount();
+    }
+
+    boolean isSplitting() {
+        return placement.split() != null;
+    }
+
+    List<String> getOwnerIds() {
+        return Arrays.stream(copyset.owners).map(PlannedNode::getId).toList();
+    }
+
+    /** Returns how many owners are not among the target owners in the topology. */
+    int countAddedOwners() {
+        int count = 0;
+        for (PlannedNode owner : copyset.owners) {
+            count += placement.getTargetOwners().contains(owner.getId()) ? 0 : 1;
+        }
+        return count;
+    }
+
+    boolean hasNewOwners() {
+        return countAddedOwners() > 0
+                || copyset.owners.length != placement.getTargetOwners().size();
+    }
+}

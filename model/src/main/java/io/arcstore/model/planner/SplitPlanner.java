@@ -1,0 +1,62 @@
+package io.arcstore.model.planner;
+
+import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.Member;
+import io.arcstore.model.Position;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+
+/** Requests splits at root boundaries, for arcs that are too large or too wide to balance. */
+final class SplitPlanner {
+    private static final int REPLICAS_PER_NODE = 60;
+    /** An arc is too wide at this multiple of the initial width for the current members. */
+    private static final double MAX_WIDTH_RATIO = 1.5;
+    /**
+     * Bytes above this multiple of the mean density are attributed to one large root. No root boundary divides them, so
+     * counting them would halve the arc around that root up to 64 times.
+     */
+    private static final double MAX_DENSITY_RATIO = 4;
+
+    private static final int MAX_PIECE_COUNT = 16;
+
+    private SplitPlanner() {}
+
+    /** Returns the number of equal arcs that lets {@code members} balance: up to twice as many for unequal weights. */
+    static double computeArcCount(List<Member> members, int replicationFactor) {
+        DoubleSummaryStatistics weights =
+                members.stream().mapToDouble(Member::weight).summaryStatistics();
+        double nodeCount = Math.min(weights.getSum() / weights.getMin(), 2.0 * members.size());
+        return nodeCount * REPLICAS_PER_NODE / replicationFactor;
+    }
+
+    static List<Plan.SplitRequest> planSplits(Layout layout, ClusterSettings settings) {
+        double arcCount = computeArcCount(layout.getRemainingMembers(), settings.replicationFactor());
+        double totalBytes =
+                layout.arcs.stream().mapToDouble(PlannedArc::getBytes).sum();
+        List<Plan.SplitRequest> requests = new ArrayList<>();
+        for (PlannedArc arc : layout.arcs) {
+            if (arc.isSplitting() || arc.placement.move() != null || arc.hasNewOwners()) {
+                continue;
+            }
+            double width = HashRanges.getWidth(arc.getExtent());
+            double divisibleBytes = Math.min((double) arc.getBytes(), MAX_DENSITY_RATIO * width * totalBytes);
+            double pieceCount = Math.max(
+                    Math.ceil(divisibleBytes / (double) settings.maxArcBytes()),
+                    width * arcCount > MAX_WIDTH_RATIO ? Math.rint(width * arcCount) : 1);
+            if (pieceCount > 1) {
+                requests.add(createRequest(arc, width, (int) Math.min(pieceCount, MAX_PIECE_COUNT)));
+            }
+        }
+        return requests;
+    }
+
+    private static Plan.SplitRequest createRequest(PlannedArc arc, double width, int pieceCount) {
+        double start = HashRanges.toFraction(arc.getExtent().interval().start());
+        List<Position> boundaries = new ArrayList<>();
+        for (int index = 1; index < pieceCount; index++) {
+            boundaries.add(HashRanges.toBoundary(start + width * index / pieceCount));
+        }
+        return new Plan.SplitRequest(arc.getId(), boundaries);
+    }
+}
