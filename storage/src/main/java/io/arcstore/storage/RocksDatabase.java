@@ -34,8 +34,8 @@ record RocksDatabase(
         implements AutoCloseable {
 
     static RocksDatabase open(Path directory, boolean isCreationAllowed, long memoryBudgetBytes) throws IOException {
-        if (!isCreationAllowed && !Files.exists(directory.resolve("CURRENT"))) {
-            throw new CorruptDataException("the document store in " + directory + " is missing");
+        if (!isCreationAllowed && !hasManifest(directory)) {
+            throw new CorruptDataException("the document store in " + directory + " is missing, or has no manifest");
         }
         DurableFiles.createDirectories(directory);
         RocksDB.loadLibrary();
@@ -54,6 +54,16 @@ record RocksDatabase(
             options.close();
             throw translateException(exception);
         }
+    }
+
+    /** RocksDB reports the loss of these two files as an ordinary I/O error. */
+    private static boolean hasManifest(Path directory) throws IOException {
+        Path pointerFile = directory.resolve("CURRENT");
+        if (!Files.exists(pointerFile)) {
+            return false;
+        }
+        String manifestName = new String(Files.readAllBytes(pointerFile), UTF_8).strip();
+        return manifestName.matches("MANIFEST-[0-9]+") && Files.exists(directory.resolve(manifestName));
     }
 
     static RuntimeException translateException(RocksDBException exception) {

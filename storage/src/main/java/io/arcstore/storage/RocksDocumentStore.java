@@ -80,6 +80,10 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         }
     }
 
+    RocksDatabase getDatabase() {
+        return database;
+    }
+
     /** Returns whether the store held any batch when it was opened. */
     boolean hasStoredBatches() {
         return hasStoredBatches;

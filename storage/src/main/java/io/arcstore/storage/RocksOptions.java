@@ -94,7 +94,7 @@ final class RocksOptions implements AutoCloseable {
                 .setWriteBufferSize(memtableBytes)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
-                .setMaxBytesForLevelBase(Math.max(4 * memtableBytes, 256 << 20));
+                .setMaxBytesForLevelBase(4 * memtableBytes);
     }
 
     /** Metadata is rewritten often and read only at a start, so it has no filters and stays out of document files. */

@@ -7,7 +7,7 @@ package io.arcstore.storage;
 final class SyncPacer {
     static final long MAX_INTERVAL_NANOS = 2_000_000;
 
-    private static final double RECORDS_PER_SECOND_AT_MAX_INTERVAL = 8000;
+    private static final double RECORDS_PER_SECOND_AT_MAX_INTERVAL = 2000;
     private static final double RATE_TIME_CONSTANT_NANOS = 20e6;
 
     private long lastSyncNanos;

@@ -1,0 +1,103 @@
+package io.arcstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arcstore.node.port.StoreOperation.PutMetadata;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DataDirectoryTest {
+    @TempDir
+    Path path;
+
+    private final TestEventLoop loop = new TestEventLoop();
+
+    @Test
+    void directoryIdSurvivesARestartAndDiffersBetweenDirectories() throws IOException {
+        String directoryId = readDirectoryId(path.resolve("a/b"));
+        assertThat(readDirectoryId(path.resolve("a/b"))).isEqualTo(directoryId);
+        assertThat(readDirectoryId(path.resolve("c"))).isNotEqualTo(directoryId);
+    }
+
+    @Test
+    void directoryInUseIsRefused() throws IOException {
+        try (var _ = DataDirectory.open(path, "n1")) {
+            assertOpenFails("n1", "is in use");
+        }
+    }
+
+    @Test
+    void directoryOfAnotherNodeIsRefusedAndStaysUsable() throws IOException {
+        String directoryId = readDirectoryId(path);
+        assertOpenFails("n2", "belongs to node 'n1', not to node 'n2'");
+        assertThat(readDirectoryId(path)).isEqualTo(directoryId);
+    }
+
+    @Test
+    void newerFormatIsRefused() throws IOException {
+        DurableFiles.writeLines(path.resolve("identity"), List.of("arcstore-data-directory 2"));
+        assertOpenFails("n1", "reads format version 1");
+    }
+
+    @Test
+    void damagedIdentityIsRefused() throws IOException {
+        readDirectoryId(path);
+        TestFiles.flipBit(path.resolve("identity"), 35, 0);
+        assertOpenFails("n1", "does not match its checksum");
+    }
+
+    @Test
+    void foreignDirectoryIsRefusedUnchanged() throws IOException {
+        Path foreignFile = Files.writeString(path.resolve("notes.txt"), "text");
+        assertOpenFails("n1", "'notes.txt'");
+        assertThat(TestFiles.listFiles(path, "")).containsExactly(foreignFile);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log", "documents", "documents/CURRENT", "documents/*.sst", "documents/MANIFEST-*"})
+    void lostFilesAreCorruptionAndQuarantineRestartsEmpty(String lostGlob) throws IOException {
+        String directoryId = readDirectoryId(path);
+        try (DataDirectory directory = DataDirectory.open(path, "n1")) {
+            DataDirectory.Stores stores = openStores(directory);
+            stores.log().replay(_ -> {});
+            List<String> completed = new ArrayList<>();
+            stores.documents().write(List.of(new PutMetadata(new byte[1], new byte[1])), () -> {});
+            stores.documents().flush(() -> completed.add("flush"));
+            loop.runUntil(() -> !completed.isEmpty());
+        }
+        var matcher = path.getFileSystem().getPathMatcher("glob:**/stores/" + lostGlob);
+        try (var files = Files.walk(path)) {
+            Files.move(files.filter(matcher::matches).toList().getFirst(), path.resolve("lost"));
+        }
+        try (DataDirectory directory = DataDirectory.open(path, "n1")) {
+            assertThatThrownBy(() -> openStores(directory)).isInstanceOf(CorruptDataException.class);
+            assertThat(directory.quarantine()).isNotEmptyDirectory();
+            assertThat(openStores(directory).documents().hasStoredBatches()).isFalse();
+            assertThat(directory.getDirectoryId()).isNotEqualTo(directoryId);
+        }
+    }
+
+    private DataDirectory.Stores openStores(DataDirectory directory) throws IOException {
+        return directory.openStores(32 << 20, loop, loop::recordFatalError);
+    }
+
+    private static String readDirectoryId(Path directoryPath) throws IOException {
+        try (DataDirectory directory = DataDirectory.open(directoryPath, "n1")) {
+            return directory.getDirectoryId();
+        }
+    }
+
+    private void assertOpenFails(String nodeId, String expectedMessage) {
+        assertThatThrownBy(() -> DataDirectory.open(path, nodeId))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+}

@@ -1,0 +1,172 @@
+package io.arcstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Usage;
+import io.arcstore.node.port.DocumentStore;
+import io.arcstore.node.port.DocumentStoreContract;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreOperation.DeleteDocument;
+import io.arcstore.node.port.StoreOperation.DeleteInterval;
+import io.arcstore.node.port.StoreOperation.PutDocument;
+import io.arcstore.node.port.StoreOperation.PutMetadata;
+import io.arcstore.node.port.StoreOperation.TrackUsage;
+import io.arcstore.node.port.StoreSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.PerfContext;
+import org.rocksdb.PerfLevel;
+import org.rocksdb.RocksDB;
+
+class RocksDocumentStoreTest extends DocumentStoreContract {
+    @TempDir
+    Path directory;
+
+    private final TestEventLoop loop = new TestEventLoop();
+    private RocksDocumentStore openStore;
+
+    @Override
+    protected DocumentStore restartStore() {
+        closeStore();
+        try {
+            openStore = RocksDocumentStore.open(directory, true, 32 << 20, loop, loop::recordFatalError);
+            return openStore;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    protected void runUntil(BooleanSupplier condition) {
+        loop.runUntil(condition);
+    }
+
+    @AfterEach
+    void closeStore() {
+        if (openStore != null) {
+            openStore.close();
+        }
+    }
+
+    @Test
+    void automaticFlushesKeepDocumentsMetadataAndUsageAtTheSameBatch() {
+        writeBatch(List.of(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO)));
+        for (int index = 0; index < 30; index++) {
+            List<StoreOperation> batch = createIncompressiblePuts(index, 1000);
+            batch.add(new PutMetadata(new byte[] {(byte) index}, new byte[0]));
+            writeBatch(batch);
+        }
+        reopenStore();
+        int batchCount = loadMetadata().size();
+        assertThat(batchCount).isBetween(1, 29);
+        assertThat(scanVersions(store, 0, Interval.ALL, false)).hasSize(1000 * batchCount);
+        assertThat(awaitExactUsage(ARC_ID).documentCount()).isEqualTo(1000L * batchCount);
+    }
+
+    @Test
+    void usageIsTheEstimatePlusChangesUntilMeasuredAndARestartResumesTheMeasurement() {
+        writeBatch(createPuts(0, 0, 100));
+        CompletableFuture<Void> bulkReaderRelease = new CompletableFuture<>();
+        StoreSnapshot snapshot = store.openSnapshot();
+        snapshot.read(_ -> bulkReaderRelease.join(), _ -> {});
+        try {
+            writeBatch(List.of(new TrackUsage(ARC_ID, 0, Interval.ALL, new Usage(5, 5)), createPut(0, 100, 1)));
+            awaitCallback(store::flush);
+            assertThat(store.isUsageExact(ARC_ID)).isFalse();
+            assertThat(store.getUsage(ARC_ID).documentCount()).isEqualTo(6);
+            assertThat(scanVersions(store, 0, Interval.ALL, false)).hasSize(101);
+        } finally {
+            bulkReaderRelease.complete(null);
+        }
+        reopenStore();
+        assertThat(awaitExactUsage(ARC_ID).documentCount()).isEqualTo(101);
+    }
+
+    @Test
+    void largeDeletedIntervalGivesBackItsDiskSpace() {
+        for (int root = 0; root < 20; root++) {
+            writeBatch(createIncompressiblePuts(root, 1000));
+        }
+        awaitCallback(store::flush);
+        assertThat(sumTableBytes()).isGreaterThan(20_000_000);
+        writeBatch(List.of(new DeleteInterval(ARC_ID, 0, Interval.ALL)));
+        runUntil(() -> sumTableBytes() < 100_000);
+    }
+
+    @Test
+    void scanStopsSteppingOverALongRunOfDeletedNeighbours() {
+        int deletedCount = 200_000;
+        writeBatch(createPuts(0, 0, deletedCount + 1));
+        for (int firstChild = 0; firstChild < deletedCount; firstChild += 500) {
+            writeBatch(IntStream.range(firstChild, firstChild + 500)
+                    .<StoreOperation>mapToObj(child -> new DeleteDocument(ARC_ID, 0, encodeChild(0, child)))
+                    .toList());
+        }
+        runUntil(() -> countTombstonesBeforeFirstDocument() < 10_000);
+    }
+
+    @Test
+    void damagedBlockIsReportedAsCorruptionAndNotAsAnAbsentDocument() throws IOException {
+        writeBatch(createIncompressiblePuts(0, 1000));
+        awaitCallback(store::flush);
+        closeStore();
+        TestFiles.flipBit(TestFiles.listFiles(directory, ".sst").getFirst(), 500_000, 0);
+        reopenStore();
+        List<Integer> results = new ArrayList<>();
+        store.read(
+                view -> {
+                    var cursor = view.openCursor(0, Interval.ALL, false);
+                    int documentCount = 0;
+                    while (cursor.advance() != null) {
+                        documentCount++;
+                    }
+                    return documentCount;
+                },
+                results::add);
+        assertThat(loop.awaitFatalError()).isInstanceOf(CorruptDataException.class);
+        loop.runQueuedCallbacks();
+        assertThat(results).isEmpty();
+    }
+
+    private long countTombstonesBeforeFirstDocument() {
+        RocksDB rocks = openStore.getDatabase().rocks();
+        return readResult(store, view -> {
+            rocks.setPerfLevel(PerfLevel.ENABLE_COUNT);
+            PerfContext counters = rocks.getPerfContext();
+            counters.reset();
+            assertThat(view.openCursor(0, Interval.ofSubtree(encodeRoot(0)), false)
+                            .advance())
+                    .isNotNull();
+            return counters.getInternalDeleteSkippedCount();
+        });
+    }
+
+    private long sumTableBytes() {
+        return TestFiles.listFiles(directory, ".sst").stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    private static List<StoreOperation> createIncompressiblePuts(int root, int count) {
+        Random random = new Random(root);
+        List<StoreOperation> batch = new ArrayList<>();
+        for (int child = 0; child < count; child++) {
+            byte[] json = new byte[1000];
+            random.nextBytes(json);
+            batch.add(new PutDocument(ARC_ID, 0, new StoredDocument(encodeChild(root, child), child, json)));
+        }
+        return batch;
+    }
+}

@@ -1,0 +1,36 @@
+package io.arcstore.storage;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Inspects and damages the files of a test. */
+final class TestFiles {
+    private TestFiles() {}
+
+    static List<Path> listFiles(Path directory, String suffix) {
+        return Stream.of(directory.toFile().list())
+                .filter(name -> name.endsWith(suffix))
+                .sorted()
+                .map(directory::resolve)
+                .toList();
+    }
+
+    static void flipBit(Path file, long offset, int bitIndex) throws IOException {
+        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+            content.seek(offset);
+            int value = content.read();
+            content.seek(offset);
+            content.write(value ^ (1 << bitIndex));
+        }
+    }
+
+    static void writeZeros(Path file, long offset, int length) throws IOException {
+        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+            content.seek(offset);
+            content.write(new byte[length]);
+        }
+    }
+}
