@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 
 /** Runs the callbacks of a store on the test thread, and records its fatal error. */
 final class TestEventLoop implements Executor {
-    private static final Duration TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
     private volatile Throwable fatalError;
