@@ -43,7 +43,7 @@ public interface ArcstoreClient extends AutoCloseable {
 
     /** Creates a client that contacts no node before its first call, so the cluster need not exist yet. */
     static ArcstoreClient open(ClientOptions options) {
-        throw new UnsupportedOperationException("the transport is not implemented yet");
+        return new NettyClient(options);
     }
 
     /** Reads one linearizable snapshot of {@code subrings}, which must lie in one root. */

@@ -110,7 +110,7 @@ abstract class ArcCall extends Call {
 
     @Override
     final void onFailure(Attempt attempt, boolean mayHaveArrived) {
-        lastProblem = "cannot reach " + attempt.peer;
+        lastProblem = attempt.peer.describeFailure(mayHaveArrived);
         if (mayHaveArrived) {
             hasUnansweredAttempt = true;
             recordContact(attempt);

@@ -34,7 +34,7 @@ final class DirectCall extends Call {
 
     @Override
     void onFailure(Attempt attempt, boolean mayHaveArrived) {
-        fail(mayHaveArrived, mayHaveArrived ? "lost the connection to " + peer : "cannot connect to " + peer);
+        fail(mayHaveArrived, peer.describeFailure(mayHaveArrived));
     }
 
     @Override

@@ -68,7 +68,7 @@ final class Dispatcher {
     void finish(Call call) {
         abandonAttempts(call);
         Call last = activeCalls.remove(activeCalls.size() - 1);
-        if (last != call) {
+        if (last.activeIndex != call.activeIndex) {
             last.activeIndex = call.activeIndex;
             activeCalls.set(call.activeIndex, last);
         }
@@ -94,11 +94,13 @@ final class Dispatcher {
         }
     }
 
-    void onDisconnected(String address) {
-        attempts.values().stream()
+    void onDisconnected(String address, List<Long> unsentCallIds) {
+        // Listed first, because an attempt that a callback starts uses the next connection.
+        List<Attempt> affected = attempts.values().stream()
                 .filter(attempt -> attempt.peer.address.equals(address))
-                .toList()
-                .forEach(attempt -> onFailure(attempt.callId, true));
+                .toList();
+        unsentCallIds.forEach(callId -> onFailure(callId, false));
+        affected.forEach(attempt -> onFailure(attempt.callId, true));
     }
 
     /** Aborts every active call, and every call that starts later. */

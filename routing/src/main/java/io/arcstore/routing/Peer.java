@@ -21,6 +21,9 @@ final class Peer {
     @Nullable
     String nodeId;
 
+    @Nullable
+    String disconnectReason;
+
     long nextPingNanos;
 
     private long lastAnswerNanos = -1;
@@ -39,6 +42,7 @@ final class Peer {
     void onAnswer(long nowNanos) {
         lastAnswerNanos = nowNanos;
         isDown = false;
+        disconnectReason = null;
         isSilent = false;
     }
 
@@ -100,6 +104,12 @@ final class Peer {
 
     long getLastTimelyReadNanos() {
         return lastTimelyReadNanos;
+    }
+
+    String describeFailure(boolean mayHaveArrived) {
+        return (mayHaveArrived ? "lost the connection to " : "cannot reach ")
+                + this
+                + (disconnectReason == null ? "" : ": " + disconnectReason);
     }
 
     @Override

@@ -144,7 +144,7 @@ final class RouteTable {
                                 && other.extent().overlaps(arc.extent())))
                 .sorted(Comparator.comparing(
                                 (Arc arc) -> arc.extent().interval().start())
-                        .thenComparing(Arc::id))
+                        .thenComparingLong(Arc::id))
                 .toList();
     }
 

@@ -63,8 +63,15 @@ public final class Router {
 
     /** Reports that the unanswered requests to {@code address} will get no response, although they may have arrived. */
     public void onDisconnected(String address) {
-        table.getPeer(address).markDown();
-        dispatcher.onDisconnected(address);
+        onDisconnected(address, "connection lost", List.of());
+    }
+
+    /** Like {@link #onDisconnected(String)}, except for the requests in {@code unsentCallIds}, which were not sent. */
+    public void onDisconnected(String address, String reason, List<Long> unsentCallIds) {
+        Peer peer = table.getPeer(address);
+        peer.markDown();
+        peer.disconnectReason = reason;
+        dispatcher.onDisconnected(address, unsentCallIds);
     }
 
     /** Ends every call as if it had timed out, and every later call at once. */

@@ -71,7 +71,7 @@ final class TopologyCall extends Call {
 
     @Override
     void onFailure(Attempt attempt, boolean mayHaveArrived) {
-        skipPeer("cannot reach " + attempt.peer);
+        skipPeer(attempt.peer.describeFailure(mayHaveArrived));
     }
 
     @Override

@@ -1,0 +1,27 @@
+package io.arcstore.client;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import java.net.InetSocketAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The text form of a node address. */
+public final class Addresses {
+    private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[^\\[\\]\\s]+]|[^\\[\\]:/\\s]+):([0-9]{1,5})");
+    private static final int MAX_PORT = 65_535;
+
+    private Addresses() {}
+
+    /** Parses {@code host:port} or {@code [IPv6]:port} without resolving the host, or throws INVALID_REQUEST. */
+    public static InetSocketAddress parseAddress(String address) {
+        Matcher matcher = HOST_AND_PORT.matcher(address);
+        int port = matcher.matches() ? Integer.parseInt(matcher.group(2)) : 0;
+        if (port < 1 || port > MAX_PORT) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "address is '" + address + "'; expected HOST:PORT with a port from 1 to " + MAX_PORT);
+        }
+        return InetSocketAddress.createUnresolved(matcher.group(1), port);
+    }
+}

@@ -1,0 +1,86 @@
+package io.arcstore.client;
+
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Scheduler;
+import io.arcstore.protocol.wire.RequestFrame;
+import io.arcstore.routing.RequestSender;
+import io.arcstore.routing.Router;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One I/O thread, with its own router and one connection to each node that it has called. Loops share no state. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class ClientLoop implements Scheduler, RequestSender {
+    /** Room in a connection's queue for pings, and for the requests of calls that have ended. */
+    private static final int SPARE_QUEUED_REQUESTS = 1024;
+
+    private final EventLoop eventLoop;
+    private final Connector connector;
+    private final Router router;
+    private final long maxQueuedRequests;
+    private final Map<String, NodeConnection> connections = new HashMap<>();
+
+    ClientLoop(EventLoop eventLoop, Connector connector, ClientOptions options) {
+        this.eventLoop = eventLoop;
+        this.connector = connector;
+        this.maxQueuedRequests = (long) options.maxInFlightRequests() + SPARE_QUEUED_REQUESTS;
+        this.router = new Router(this, new SplittableRandom(new SecureRandom().nextLong()), this, options.seeds());
+        eventLoop.execute(Futures::markIoThread);
+        eventLoop.scheduleWithFixedDelay(
+                () -> List.copyOf(connections.values()).forEach(NodeConnection::checkTimeout), 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Returns the router, which only tasks of this loop may use. */
+    Router getRouter() {
+        return router;
+    }
+
+    /** Ends the calls and the connections. It runs on the loop. */
+    void close() {
+        router.close();
+        List.copyOf(connections.values()).forEach(connection -> connection.close("the client was closed"));
+    }
+
+    @Override
+    public void send(String address, @Nullable String nodeId, long callId, Request request) {
+        NodeConnection connection = connections.get(address);
+        if (connection == null) {
+            connection = new NodeConnection(
+                    address, connector.getHello(), router, eventLoop, () -> connections.remove(address));
+            connections.put(address, connection);
+            connector.openSocket(address, eventLoop, connection);
+        }
+        if (connection.getQueuedRequestCount() < maxQueuedRequests) {
+            connection.queueRequest(new RequestFrame(callId, request));
+        } else {
+            defer(() -> router.onNotSent(callId));
+        }
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return System.currentTimeMillis();
+    }
+
+    /** Any thread may call this method. */
+    @Override
+    public void defer(Runnable task) {
+        eventLoop.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    }
+}

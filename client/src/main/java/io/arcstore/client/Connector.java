@@ -1,0 +1,94 @@
+package io.arcstore.client;
+
+import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.Hello;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Opens the sockets of one client. Host names are resolved on separate threads, because that call blocks. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Connector implements AutoCloseable {
+    private static final int RESOLVER_THREAD_COUNT = 4;
+    private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
+
+    private final Hello hello;
+    private final ExecutorService resolver =
+            Executors.newFixedThreadPool(RESOLVER_THREAD_COUNT, new DefaultThreadFactory("arcstore-resolver", true));
+
+    Connector(ClientOptions options) {
+        this.hello = new Hello.Client(options.token());
+    }
+
+    Hello getHello() {
+        return hello;
+    }
+
+    /** Attaches {@code connection} to a new socket, or closes it. Neither happens before this method returns. */
+    void openSocket(String address, EventLoop eventLoop, NodeConnection connection) {
+        CompletableFuture.supplyAsync(() -> resolveAddress(address), resolver)
+                .thenAcceptAsync(remote -> connectSocket(remote, eventLoop, connection), eventLoop)
+                .exceptionallyAsync(
+                        failure -> {
+                            connection.closeAfterFailure(failure);
+                            return null;
+                        },
+                        eventLoop);
+    }
+
+    @Override
+    public void close() {
+        resolver.shutdownNow();
+    }
+
+    /** Adds every handler of a socket to {@code remote}, which keeps the host name that it was resolved from. */
+    @SuppressWarnings("UnusedVariable")
+    private void buildPipeline(SocketChannel channel, InetSocketAddress remote, NodeConnection connection) {
+        int lengthBytes = Frames.LENGTH_BYTES;
+        channel.pipeline()
+                .addLast(new LengthFieldBasedFrameDecoder(
+                        lengthBytes + Frames.MAX_RESPONSE_BYTES, 0, lengthBytes, 0, lengthBytes))
+                .addLast(connection);
+    }
+
+    private void connectSocket(InetSocketAddress remote, EventLoop eventLoop, NodeConnection connection) {
+        new Bootstrap()
+                .group(eventLoop)
+                .channelFactory(NioSocketChannel::new)
+                .disableResolver()
+                .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
+                .handler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        buildPipeline(channel, remote, connection);
+                    }
+                })
+                .connect(remote)
+                .addListener(result -> {
+                    if (!result.isSuccess()) {
+                        connection.closeAfterFailure(result.cause());
+                    }
+                });
+    }
+
+    @SuppressWarnings("AddressSelection")
+    private static InetSocketAddress resolveAddress(String address) {
+        InetSocketAddress parsed = Addresses.parseAddress(address);
+        InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+        if (resolved.isUnresolved()) {
+            throw new IllegalArgumentException("unknown host " + parsed.getHostString());
+        }
+        return resolved;
+    }
+}

@@ -1,0 +1,99 @@
+package io.arcstore.client;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Member;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.routing.Router;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the owners of a subtree for their descriptors and leaders. It does not wait for the remaining owners of an arc
+ * once a majority names one leader, so a paused node does not delay it.
+ */
+final class LocationQuery {
+    private final Router router;
+    private final StatusQuery statusQuery;
+    private final Interval interval;
+    private final Map<String, CompletableFuture<Void>> requestsByNode = new HashMap<>();
+    private final Map<String, NodeReport> reportsByNode = new HashMap<>();
+
+    LocationQuery(Router router, Duration timeout, String coordinate) {
+        this.router = router;
+        this.statusQuery = new StatusQuery(router, timeout);
+        RootDepths rootDepths = statusQuery.getTopology().getSettings().rootDepths();
+        Coordinate parsed = Coordinate.parse(coordinate);
+        Position position = PositionCodec.encode(parsed, rootDepths);
+        this.interval = rootDepths.isAboveRoot(parsed) ? Interval.ofDocument(position) : Interval.ofSubtree(position);
+    }
+
+    CompletableFuture<Location> findLocation() {
+        List<Arc> arcs = router.findArcs(interval);
+        CompletableFuture<?>[] awaited = arcs.stream()
+                .filter(arc -> !hasMajorityForLeader(arc))
+                .flatMap(arc -> arc.owners().stream())
+                .distinct()
+                .map(statusQuery.getTopology()::findMember)
+                .filter(Objects::nonNull)
+                .map(this::requestReport)
+                .filter(request -> !request.isDone())
+                .toArray(CompletableFuture<?>[]::new);
+        if (awaited.length > 0) {
+            return CompletableFuture.anyOf(awaited).thenCompose(first -> findLocation());
+        }
+        return CompletableFuture.completedFuture(new Location(
+                statusQuery.getTopology().getEpoch(),
+                arcs.stream()
+                        .map(arc -> new Location.ArcLocation(
+                                arc.id(), findMostFrequent(listNamedLeaders(arc)), arc.owners()))
+                        .toList()));
+    }
+
+    private CompletableFuture<Void> requestReport(Member member) {
+        return requestsByNode.computeIfAbsent(
+                member.id(), id -> statusQuery.fetchReport(member).thenAccept(this::recordReport));
+    }
+
+    private void recordReport(NodeReport report) {
+        reportsByNode.put(report.member().id(), report);
+        for (ReplicaStatus replica : report.getReplicas()) {
+            router.learnDescriptor(replica.arc());
+            replica.lastSplitPieces().forEach(router::learnDescriptor);
+        }
+    }
+
+    private boolean hasMajorityForLeader(Arc arc) {
+        List<String> leaders = listNamedLeaders(arc);
+        return 2 * Collections.frequency(leaders, findMostFrequent(leaders))
+                > arc.owners().size();
+    }
+
+    private List<String> listNamedLeaders(Arc arc) {
+        return arc.owners().stream()
+                .map(reportsByNode::get)
+                .filter(Objects::nonNull)
+                .flatMap(report -> report.getReplicas().stream())
+                .filter(replica -> replica.arc().id() == arc.id())
+                .map(ReplicaStatus::leader)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static @Nullable String findMostFrequent(List<String> nodeIds) {
+        return nodeIds.stream()
+                .max(Comparator.comparingInt(nodeId -> Collections.frequency(nodeIds, nodeId)))
+                .orElse(null);
+    }
+}

@@ -1,0 +1,180 @@
+package io.arcstore.client;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.routing.ExportPage;
+import io.arcstore.routing.Operation;
+import io.arcstore.routing.Page;
+import io.arcstore.routing.Router;
+import io.arcstore.routing.Subring;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Admits calls up to the in-flight limit, and passes each to one of its event loops. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class NettyClient implements ArcstoreClient {
+    private final ClientOptions options;
+    private final long readTimeoutNanos;
+    private final Connector connector;
+    private final EventLoopGroup group;
+    private final List<ClientLoop> loops;
+    private final AtomicInteger inFlightCount = new AtomicInteger();
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+
+    NettyClient(ClientOptions options) {
+        options.seeds().forEach(Addresses::parseAddress);
+        this.options = options;
+        this.readTimeoutNanos = options.readTimeout().toNanos();
+        this.connector = new Connector(options);
+        this.group = new MultiThreadIoEventLoopGroup(
+                options.ioThreadCount(), new DefaultThreadFactory("arcstore-client", true), NioIoHandler.newFactory());
+        this.loops = Stream.generate(() -> new ClientLoop(group.next(), connector, options))
+                .limit(options.ioThreadCount())
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<Page> readAsync(String coordinate, List<Subring> subrings) {
+        Objects.requireNonNull(coordinate, "coordinate");
+        List<Subring> copy = List.copyOf(subrings);
+        return submitCall(
+                (router, call) -> router.read(coordinate, copy, readTimeoutNanos, call::setResult, call::setFailure));
+    }
+
+    @Override
+    public CompletableFuture<Long> batchAsync(List<Operation> operations) {
+        List<Operation> copy = List.copyOf(operations);
+        return submitCall((router, call) ->
+                router.write(copy, options.writeTimeout().toNanos(), call::setResult, call::setFailure));
+    }
+
+    @Override
+    public CompletableFuture<ExportPage> exportPageAsync(@Nullable String coordinate, @Nullable String cursor) {
+        return submitCall((router, call) ->
+                router.exportPage(coordinate, cursor, readTimeoutNanos, call::setResult, call::setFailure));
+    }
+
+    @Override
+    public CompletableFuture<Location> locateAsync(String coordinate) {
+        Objects.requireNonNull(coordinate, "coordinate");
+        return submitQuery(router -> new LocationQuery(router, options.statusTimeout(), coordinate).findLocation());
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getStatusAsync() {
+        return submitQuery(router -> new StatusQuery(router, options.statusTimeout()).collectStatus());
+    }
+
+    @Override
+    public CompletableFuture<Topology> fetchTopologyAsync() {
+        return submitCall((router, call) -> router.fetchTopology(readTimeoutNanos, call::setResult, call::setFailure));
+    }
+
+    @Override
+    public CompletableFuture<Response> callNodeAsync(String node, Request request, Duration timeout) {
+        return submitCall((router, call) -> router.callNode(node, request, timeout.toNanos(), call::setResult));
+    }
+
+    @Override
+    public CompletableFuture<Response> callControllerAsync(ControllerRequest request, Duration timeout) {
+        return submitCall((router, call) -> router.callController(request, timeout.toNanos(), call::setResult));
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed.getAndSet(true)) {
+            loops.forEach(loop -> loop.defer(loop::close));
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(terminated -> connector.close());
+        }
+        if (!Futures.isIoThread()) {
+            group.terminationFuture().awaitUninterruptibly();
+        }
+    }
+
+    /** Runs {@code query} on a loop, after its router has fetched the topology. */
+    private <T> CompletableFuture<T> submitQuery(Function<Router, CompletableFuture<T>> query) {
+        return submitCall((router, call) -> router.fetchTopology(
+                readTimeoutNanos,
+                topology -> CompletableFuture.completedFuture(router)
+                        .thenCompose(query)
+                        .whenComplete((result, failure) -> {
+                            if (failure == null) {
+                                call.setResult(result);
+                            } else {
+                                call.setFailure(
+                                        failure instanceof CompletionException
+                                                ? Objects.requireNonNull(failure.getCause())
+                                                : failure);
+                            }
+                        }),
+                call::setFailure));
+    }
+
+    private <T> CompletableFuture<T> submitCall(BiConsumer<Router, AdmittedCall<T>> starter) {
+        ClientLoop loop = loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
+        AdmittedCall<T> call = new AdmittedCall<>(loop.getRouter(), starter);
+        if (inFlightCount.incrementAndGet() > options.maxInFlightRequests()) {
+            call.setFailure(new ArcstoreException(
+                    ErrorCode.OVERLOADED,
+                    "the client has reached maxInFlightRequests, which is " + options.maxInFlightRequests()));
+            return call.future;
+        }
+        try {
+            loop.defer(call);
+        } catch (RejectedExecutionException rejected) {
+            call.setFailure(new ArcstoreException(ErrorCode.UNAVAILABLE, "the client was closed"));
+        }
+        return call.future;
+    }
+
+    /** A call that counts as in flight until the router ends it, also if its future is cancelled. */
+    private final class AdmittedCall<T> implements Runnable {
+        private final CompletableFuture<T> future = new CompletableFuture<>();
+        private final Router router;
+        private final BiConsumer<Router, AdmittedCall<T>> starter;
+
+        AdmittedCall(Router router, BiConsumer<Router, AdmittedCall<T>> starter) {
+            this.router = router;
+            this.starter = starter;
+        }
+
+        @Override
+        public void run() {
+            try {
+                starter.accept(router, this);
+            } catch (RuntimeException failure) {
+                setFailure(failure);
+            }
+        }
+
+        void setResult(T result) {
+            inFlightCount.decrementAndGet();
+            future.complete(result);
+        }
+
+        void setFailure(Throwable failure) {
+            inFlightCount.decrementAndGet();
+            future.completeExceptionally(failure);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.arcstore.client;
+
+import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.routing.Router;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks members for their status, each at most once. It runs on the loop of a router that has a topology. */
+final class StatusQuery {
+    private final Router router;
+    private final long timeoutNanos;
+    private final Map<String, CompletableFuture<Response>> responsesByAddress = new HashMap<>();
+
+    StatusQuery(Router router, Duration timeout) {
+        this.router = router;
+        this.timeoutNanos = timeout.toNanos();
+    }
+
+    Topology getTopology() {
+        return Objects.requireNonNull(router.findTopology());
+    }
+
+    CompletableFuture<ClusterStatus> collectStatus() {
+        return collectReports().thenCompose(status -> {
+            Topology known = status.topology();
+            NodeReport newest = Collections.max(status.nodes(), Comparator.comparingLong(NodeReport::getEpoch));
+            if (newest.getEpoch() <= known.getEpoch()) {
+                return CompletableFuture.completedFuture(status);
+            }
+            return callNode(newest.member().address(), new Request.GetTopology(known.getEpoch()))
+                    .thenCompose(response -> {
+                        if (response instanceof Response.TopologyResult result && known.canApply(result.delta())) {
+                            router.adoptTopology(known.apply(result.delta()));
+                        }
+                        return collectReports();
+                    });
+        });
+    }
+
+    /** Yields the report of {@code member}, which counts as unreachable if another node answers at its address. */
+    CompletableFuture<NodeReport> fetchReport(Member member) {
+        return responsesByAddress
+                .computeIfAbsent(member.address(), address -> callNode(address, new Request.GetNodeStatus()))
+                .thenApply(response -> new NodeReport(
+                        member,
+                        response instanceof Response.NodeStatus status && isFromMember(status, member)
+                                ? status
+                                : null));
+    }
+
+    private boolean isFromMember(Response.NodeStatus status, Member member) {
+        return status.nodeId().equals(member.id())
+                && (status.clusterId() == null || getTopology().getClusterId().equals(status.clusterId()));
+    }
+
+    private CompletableFuture<ClusterStatus> collectReports() {
+        Topology topology = getTopology();
+        List<CompletableFuture<NodeReport>> reports =
+                topology.getCluster().members().stream().map(this::fetchReport).toList();
+        return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> new ClusterStatus(
+                        topology, reports.stream().map(CompletableFuture::join).toList()));
+    }
+
+    private CompletableFuture<Response> callNode(String address, Request request) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        router.callNode(address, request, timeoutNanos, response::complete);
+        return response;
+    }
+}

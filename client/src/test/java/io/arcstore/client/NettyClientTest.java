@@ -1,0 +1,190 @@
+package io.arcstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.HelloReply;
+import io.arcstore.protocol.wire.RequestFrame;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NettyClientTest {
+    private static final int MAX_IN_FLIGHT = 100;
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final Request REQUEST = new Request.GetNodeStatus();
+    private static final Request LARGE_REQUEST = new Request.DeclareNodesLost(List.of("n".repeat(1 << 20)));
+    private static final Response DONE = new Response.Done();
+
+    private ServerSocket listener;
+    private String address;
+    private ArcstoreClient client;
+
+    @BeforeEach
+    void openClient() throws IOException {
+        listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        address = "localhost:" + listener.getLocalPort();
+        client = ArcstoreClient.open(
+                ClientOptions.of(List.of(address), "secret").withMaxInFlightRequests(MAX_IN_FLIGHT));
+    }
+
+    @AfterEach
+    void closeClient() throws IOException {
+        client.close();
+        listener.close();
+    }
+
+    @Test
+    void pipelinedCallsGetTheirOwnResponsesInAnyOrder() throws IOException {
+        var calls = IntStream.range(0, MAX_IN_FLIGHT)
+                .mapToObj(index -> startCall(new Request.GetTopology(index)))
+                .toList();
+        try (ScriptedSocket node = acceptConnection()) {
+            List<RequestFrame> reversed = new ArrayList<>();
+            while (reversed.size() < MAX_IN_FLIGHT) {
+                reversed.add(0, node.readRequest());
+            }
+            for (RequestFrame frame : reversed) {
+                node.writeResponse(
+                        frame, new Response.WriteResult(0, 0, ((Request.GetTopology) frame.request()).baseEpoch()));
+            }
+            for (int index = 0; index < MAX_IN_FLIGHT; index++) {
+                assertThat(calls.get(index).join()).isEqualTo(new Response.WriteResult(0, 0, index));
+            }
+        }
+    }
+
+    @Test
+    void requestsBeyondTheSocketBufferAreSentWhenTheNodeReads() throws IOException {
+        var calls = startMaxCalls(LARGE_REQUEST);
+        try (ScriptedSocket node = acceptConnection()) {
+            for (var call : calls) {
+                node.writeResponse(node.readRequest(), DONE);
+                assertThat(call.join()).isEqualTo(DONE);
+            }
+        }
+    }
+
+    @Test
+    void lostConnectionLeavesOnlySentRequestsInDoubtAndIsReplaced() throws IOException {
+        var calls = startMaxCalls(LARGE_REQUEST);
+        try (ScriptedSocket node = acceptConnection()) {
+            node.readRequest();
+        }
+        assertThat(awaitRefusal(calls.get(0)).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(awaitRefusal(calls.get(MAX_IN_FLIGHT - 1)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+        var call = startCall(REQUEST);
+        try (ScriptedSocket node = acceptConnection()) {
+            node.writeResponse(node.readRequest(), DONE);
+            assertThat(call.join()).isEqualTo(DONE);
+        }
+    }
+
+    @Test
+    void refusedHandshakeIsReportedWithItsCode() throws IOException {
+        var call = client.fetchTopologyAsync();
+        try (ScriptedSocket node = new ScriptedSocket(listener.accept())) {
+            var hello = node.answerHello(new HelloReply.Refused(ErrorCode.UNAUTHENTICATED, "unknown token"));
+            assertThat(hello.token()).isEqualTo("secret");
+            assertThatThrownBy(call::join)
+                    .cause()
+                    .hasMessageContaining("unknown token")
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+        }
+    }
+
+    @Test
+    void silentNodeEndsTheHandshakeWithoutReceivingARequest() {
+        Response.Refusal refusal = awaitRefusal(startCall(REQUEST));
+        assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(refusal.message()).contains(address, "no handshake");
+    }
+
+    @Test
+    void oversizedFrameClosesTheConnection() throws IOException {
+        var call = startCall(REQUEST);
+        try (ScriptedSocket node = acceptConnection()) {
+            node.readRequest();
+            node.socket().getOutputStream().write(new byte[] {0x7F, 0, 0, 0});
+            assertThat(awaitRefusal(call).message()).contains("frame length");
+        }
+    }
+
+    @Test
+    void callAboveTheInFlightLimitIsRefused() {
+        startMaxCalls(REQUEST);
+        assertFailure(() -> client.get("users/1"), ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void closeEndsIncompleteAndLaterCalls() throws IOException {
+        var call = startCall(REQUEST);
+        try (ScriptedSocket node = acceptConnection()) {
+            node.readRequest();
+            client.close();
+            assertThat(call).isDone();
+        }
+        assertThat(awaitRefusal(call).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertFailure(() -> client.get("users/1"), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void blockingCallOnAnIoThreadFailsInsteadOfDeadlocking() throws IOException {
+        var call = startCall(REQUEST).thenApply(response -> client.get("users/1"));
+        try (ScriptedSocket node = acceptConnection()) {
+            node.writeResponse(node.readRequest(), DONE);
+            assertThatThrownBy(call::join).hasCauseInstanceOf(IllegalStateException.class);
+        }
+    }
+
+    @Test
+    void malformedAddressIsRefused() {
+        for (String malformed :
+                List.of("localhost", "localhost:0", "localhost:65536", "http://localhost:1", "::1:80")) {
+            assertFailure(() -> Addresses.parseAddress(malformed), ErrorCode.INVALID_REQUEST);
+        }
+        assertThat(Addresses.parseAddress("[::1]:7401").getPort()).isEqualTo(7401);
+    }
+
+    private CompletableFuture<Response> startCall(Request request) {
+        return client.callNodeAsync(address, request, TIMEOUT);
+    }
+
+    private List<CompletableFuture<Response>> startMaxCalls(Request request) {
+        return IntStream.range(0, MAX_IN_FLIGHT)
+                .mapToObj(index -> startCall(request))
+                .toList();
+    }
+
+    private ScriptedSocket acceptConnection() throws IOException {
+        ScriptedSocket node = new ScriptedSocket(listener.accept());
+        node.answerHello(new HelloReply.Accepted("n1"));
+        return node;
+    }
+
+    private static Response.Refusal awaitRefusal(CompletableFuture<Response> call) {
+        return (Response.Refusal) call.join();
+    }
+
+    private static void assertFailure(ThrowingCallable call, ErrorCode expectedCode) {
+        assertThatThrownBy(call)
+                .isInstanceOf(ArcstoreException.class)
+                .hasFieldOrPropertyWithValue("code", expectedCode);
+    }
+}
