@@ -3,6 +3,7 @@ package io.arcstore.node;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.controller.ControllerHost;
 import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.core.NodeContext;
@@ -196,6 +197,16 @@ public final class Node implements NodeEndpoint {
             sendHeartbeats();
         }
         awaitHandover(context.getNanos() + STOP_TIMEOUT_NANOS, onStopped);
+    }
+
+    /** Returns the replicas, for inspection by the simulator. */
+    public ReplicaSet getReplicas() {
+        return replicas;
+    }
+
+    /** Returns the host of the controller, through which the simulator commits its own orders. */
+    public ControllerHost getControllerHost() {
+        return controller;
     }
 
     private void onPeerMessage(String peerId, PeerMessage message) {

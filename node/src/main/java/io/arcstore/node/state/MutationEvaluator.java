@@ -53,7 +53,7 @@ final class MutationEvaluator {
                     evaluator.addEffect(mutation);
                 }
             } catch (ArcstoreException failure) {
-                String message = "'" + PositionCodec.decode(mutation.position()) + "' " + failure.getMessage();
+                String message = describePosition(mutation.position()) + " " + failure.getMessage();
                 return new Evaluation(List.of(), new Vote.Failure(index, failure.getCode(), message));
             }
         }
@@ -128,6 +128,11 @@ final class MutationEvaluator {
         return deletedSubtrees.stream().anyMatch(subtree -> subtree.contains(position))
                 ? Document.of(null)
                 : workingSet.get(position);
+    }
+
+    /** The positions of the controller's arc encode no coordinate. */
+    private static String describePosition(Position position) {
+        return position.isBefore(Position.MAX) ? "'" + PositionCodec.decode(position) + "'" : "the topology";
     }
 
     private static String describeVersion(long version) {

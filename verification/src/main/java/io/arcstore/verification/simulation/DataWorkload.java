@@ -1,0 +1,206 @@
+package io.arcstore.verification.simulation;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+
+import io.arcstore.routing.Page;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.RandomSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Random reads and writes of a few small roots, so that calls conflict. Order ids grow, which fills the stripes of a
+ * split collection. Every written value is unique.
+ */
+final class DataWorkload {
+    private static final int MAX_ORDER_ID = 40;
+
+    private final SimulatedCluster cluster;
+    private final RandomSource random;
+    private final List<String> roots;
+    private final List<SimulatedClient> clients = new ArrayList<>();
+    private final Map<String, Integer> lastOrderIds = new HashMap<>();
+    private final Map<String, Long> knownVersions = new HashMap<>();
+    private final double writeProbability;
+    private final long maxIdleNanos;
+    private int valueCount;
+    private int activeLoopCount;
+    private boolean isStopped;
+
+    DataWorkload(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.random = cluster.getEnvironment().random().fork();
+        this.roots = random.ints(random.nextInt(1, 6), 0, 1000)
+                .distinct()
+                .mapToObj(id -> "users/" + id)
+                .toList();
+        this.writeProbability = random.nextDouble(0.25, 0.75);
+        this.maxIdleNanos = random.drawLogUniform(200 * MILLISECOND, SECOND);
+    }
+
+    List<String> getRoots() {
+        return roots;
+    }
+
+    List<SimulatedClient> getClients() {
+        return clients;
+    }
+
+    void start() {
+        for (int count = random.nextInt(2, 5); count > 0; count--) {
+            SimulatedClient client = cluster.createClient();
+            client.setTimeout(random.drawLogUniform(300 * MILLISECOND, 6 * SECOND));
+            clients.add(client);
+            for (int loopCount = random.nextInt(1, 3); loopCount > 0; loopCount--) {
+                activeLoopCount++;
+                scheduleCall(client);
+            }
+        }
+    }
+
+    /** Starts no further call, and waits for those in progress. */
+    void stop() {
+        isStopped = true;
+        cluster.waitUntil("all calls have ended", () -> activeLoopCount == 0);
+    }
+
+    /** Draws a coordinate of {@code root} that may hold a document. The collection of orders never does. */
+    String drawCoordinate(String root) {
+        int lastOrderId = lastOrderIds.getOrDefault(root, 1);
+        int orderId = random.nextBoolean()
+                ? random.nextInt(1, lastOrderId + 1)
+                : Math.max(1, lastOrderId - random.nextInt(3));
+        return switch (random.nextInt(10)) {
+            case 0 -> root;
+            case 1 -> root + "/billing";
+            case 2, 3 -> root + "/profile";
+            case 4 -> root + "/orders/" + orderId + "/note";
+            default -> root + "/orders/" + orderId;
+        };
+    }
+
+    /** Calls come in bursts, because races need calls that are close together and faults need time. */
+    private void scheduleCall(SimulatedClient client) {
+        long nowNanos = cluster.getEnvironment().events().getNanos();
+        long delayNanos = switch (random.nextInt(10)) {
+            case 0 -> random.nextLong(maxIdleNanos);
+            case 1, 2 -> maxIdleNanos - nowNanos % maxIdleNanos;
+            default -> random.nextLong(1, 2 * MILLISECOND);
+        };
+        client.getProcess().getLoop().post(delayNanos, () -> {
+            String root = random.drawElement(roots);
+            if (isStopped) {
+                activeLoopCount--;
+            } else if (random.drawChance(writeProbability)) {
+                sendWrite(client, root);
+            } else if (random.drawChance(0.15)) {
+                SubringQuery query = drawOrdersQuery(root, 1);
+                followCursor(client, query, client.read(List.of(query)));
+            } else {
+                client.read(drawQueries(root)).addListener(() -> scheduleCall(client));
+            }
+        });
+    }
+
+    private void sendWrite(SimulatedClient client, String root) {
+        int mutationCount = random.drawChance(0.3) ? random.nextInt(2, 5) : 1;
+        List<Mutation> mutations = Stream.generate(() -> addCondition(drawMutation(root)))
+                .limit(mutationCount)
+                .toList();
+        Reply<Long> reply = client.write(mutations);
+        reply.addListener(() -> {
+            if (reply.findValue() instanceof Long version) {
+                mutations.stream()
+                        .filter(mutation -> mutation.value() != null)
+                        .forEach(mutation -> knownVersions.put(mutation.coordinate(), version));
+                readBack(random.drawElement(mutations).coordinate());
+            }
+            scheduleCall(client);
+        });
+    }
+
+    /** Sometimes reads a document from any client at the moment of its acknowledgement, when a stale read is likeliest. */
+    private void readBack(String coordinate) {
+        if (random.drawChance(0.3)) {
+            SimulatedClient reader = random.drawElement(clients);
+            activeLoopCount++;
+            reader.getProcess().getLoop().post(1, () -> reader.get(coordinate).addListener(() -> activeLoopCount--));
+        }
+    }
+
+    private void followCursor(SimulatedClient client, SubringQuery query, Reply<Page> reply) {
+        reply.addListener(() -> {
+            if (reply.findValue() instanceof Page page
+                    && page.subrings().getFirst().cursor() != null
+                    && random.drawChance(0.7)) {
+                followCursor(
+                        client,
+                        query,
+                        client.readNextPage(query, page.subrings().getFirst()));
+            } else {
+                scheduleCall(client);
+            }
+        });
+    }
+
+    private Mutation drawMutation(String root) {
+        valueCount++;
+        String value = "{\"value\":" + valueCount + "}";
+        int percentile = random.nextInt(100);
+        if (percentile < 20) {
+            int orderId = lastOrderIds.merge(root, 1, (last, step) -> Math.min(MAX_ORDER_ID, last + step));
+            return Mutation.put(root + "/orders/" + orderId, value);
+        }
+        String coordinate = drawCoordinate(root);
+        if (percentile < 65) {
+            return Mutation.put(coordinate, value);
+        } else if (percentile < 80) {
+            return Mutation.patch(coordinate, "{\"patch" + random.nextInt(2) + "\":" + valueCount + "}");
+        } else if (percentile < 90) {
+            return Mutation.delete(coordinate);
+        } else if (percentile < 95) {
+            return Mutation.deleteRecursive(random.drawChance(0.3) ? root + "/orders" : coordinate);
+        }
+        return Mutation.check(coordinate);
+    }
+
+    private Mutation addCondition(Mutation mutation) {
+        if (mutation.kind() != Mutation.Kind.CHECK && !random.drawChance(0.15)) {
+            return mutation;
+        }
+        Long version = knownVersions.get(mutation.coordinate());
+        return version == null || random.drawChance(0.2) ? mutation.withIfAbsent() : mutation.withIfVersion(version);
+    }
+
+    private List<SubringQuery> drawQueries(String root) {
+        return switch (random.nextInt(4)) {
+            case 0 ->
+                List.of(
+                        SubringQuery.ofDocument(root + "/profile"),
+                        drawOrdersQuery(root, random.nextInt(1, 3)),
+                        SubringQuery.ofDocument(root + "/billing"));
+            case 1 ->
+                List.of(SubringQuery.ofDescendants(
+                        root, random.nextInt(1, 4), random.drawBoundaryBiased(1, 100), random.nextBoolean()));
+            default -> List.of(SubringQuery.ofDocument(drawCoordinate(root)));
+        };
+    }
+
+    private SubringQuery drawOrdersQuery(String root, int depth) {
+        return SubringQuery.ofDescendants(root + "/orders", depth, random.nextInt(1, 8), random.nextBoolean())
+                .withBounds(drawBound(), drawBound());
+    }
+
+    private @Nullable String drawBound() {
+        return random.drawChance(0.2) ? String.valueOf(random.nextInt(MAX_ORDER_ID)) : null;
+    }
+}

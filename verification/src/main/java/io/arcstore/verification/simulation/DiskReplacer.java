@@ -1,0 +1,65 @@
+package io.arcstore.verification.simulation;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.DiskImage;
+import io.arcstore.verification.simulation.environment.RandomSource;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Replaces disks with empty or old ones, but only while a current copy of every committed entry survives: at most a
+ * minority of the replication factor may have lost its disk and not yet recovered.
+ */
+final class DiskReplacer {
+    private final SimulatedCluster cluster;
+    private final RandomSource random;
+    private final Map<String, List<DiskImage>> copies = new HashMap<>();
+    private final Set<String> damagedNodeIds = new LinkedHashSet<>();
+
+    DiskReplacer(SimulatedCluster cluster, RandomSource random) {
+        this.cluster = cluster;
+        this.random = random;
+    }
+
+    /** Keeps a copy of the disk of {@code node} for a later rollback. */
+    void copyDisk(SimulatedNode node) {
+        copies.computeIfAbsent(node.getId(), _ -> new ArrayList<>()).add(node.copyDisk());
+    }
+
+    /** Kills {@code node}, and replaces its disk if that is safe. */
+    void replaceDisk(SimulatedNode node, boolean isEmpty) {
+        damagedNodeIds.removeIf(cluster.getInspector()::isRecovered);
+        node.kill();
+        if (damagedNodeIds.contains(node.getId()) || damagedNodeIds.size() < getReplicationFactor() / 2) {
+            damagedNodeIds.add(node.getId());
+            restoreImage(node, isEmpty);
+        }
+    }
+
+    /** Replaces the disks of as many nodes as leave one copy of each arc. All replicas are identical and durable. */
+    void replaceAllButOneCopy() {
+        for (SimulatedNode node : random.drawElements(cluster.getNodes(), getReplicationFactor() - 1)) {
+            cluster.getEnvironment().coverage().increment("disks_replaced_in_majority");
+            restoreImage(node, random.nextBoolean());
+            cluster.getEnvironment().events().schedule(random.drawLogUniform(MILLISECOND, SECOND), node::start);
+        }
+    }
+
+    private void restoreImage(SimulatedNode node, boolean isEmpty) {
+        List<DiskImage> images = isEmpty ? null : copies.get(node.getId());
+        cluster.getEnvironment().coverage().increment(images == null ? "disks_emptied" : "disks_rolled_back");
+        node.restoreDisk(images == null ? DiskImage.EMPTY : random.drawElement(images));
+    }
+
+    private int getReplicationFactor() {
+        return cluster.getTopology().getSettings().replicationFactor();
+    }
+}

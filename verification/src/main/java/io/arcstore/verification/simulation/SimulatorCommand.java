@@ -1,0 +1,94 @@
+package io.arcstore.verification.simulation;
+
+import io.arcstore.verification.simulation.environment.Coverage;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command line of the simulator. */
+@Command(
+        name = "simulate",
+        description = "Runs seeded simulations of a whole cluster under faults.",
+        showDefaultValues = true,
+        sortOptions = false)
+public final class SimulatorCommand implements Callable<Integer> {
+    private static final int PROGRESS_INTERVAL_SEEDS = 5000;
+
+    @Option(names = "--seed", description = "The first seed.")
+    private long firstSeed = 1;
+
+    @Option(names = "--count", description = "The number of consecutive seeds.")
+    private long seedCount = 1;
+
+    @Option(names = "--threads", description = "The number of seeds that run at once.")
+    private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--trace", description = "Print every message and fault.")
+    private boolean isTracing;
+
+    @Option(names = "--coverage", description = "Print how often each counted path ran.")
+    private boolean printsCoverage;
+
+    @Option(names = "--help", usageHelp = true, description = "Print this help.")
+    boolean isHelpRequested;
+
+    private final Coverage coverage = new Coverage();
+    private long passedCount;
+    private long failedCount;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() {
+        AtomicLong nextSeed = new AtomicLong(firstSeed);
+        try (ExecutorService executor = Executors.newFixedThreadPool(isTracing ? 1 : threadCount)) {
+            for (int thread = 0; thread < threadCount; thread++) {
+                executor.execute(() -> {
+                    for (long seed = nextSeed.getAndIncrement();
+                            seed < firstSeed + seedCount;
+                            seed = nextSeed.getAndIncrement()) {
+                        reportResult(Simulation.runSeed(
+                                seed, UnaryOperator.identity(), isTracing ? System.out::println : null));
+                    }
+                });
+            }
+        }
+        if (printsCoverage) {
+            coverage.getCounts().forEach((name, count) -> System.out.println(name + " " + count));
+        }
+        printTotals();
+        return passedCount == seedCount ? 0 : 1;
+    }
+
+    private synchronized void reportResult(SimulationResult result) {
+        result.coverage().getCounts().forEach(coverage::add);
+        Throwable failure = result.failure();
+        if (failure == null) {
+            passedCount++;
+        } else {
+            failedCount++;
+            System.out.println("FAILED (" + result.getReplayCommand() + "): "
+                    + failure.toString().lines().findFirst().orElseThrow());
+        }
+        if (seedCount == 1) {
+            if (failure != null) {
+                failure.printStackTrace(System.out);
+            }
+            System.out.println("trace hash " + result.traceHash());
+        } else if ((passedCount + failedCount) % PROGRESS_INTERVAL_SEEDS == 0
+                && passedCount + failedCount < seedCount) {
+            printTotals();
+        }
+    }
+
+    private void printTotals() {
+        System.out.println("seeds: " + passedCount + " passed, " + failedCount + " failed");
+    }
+}

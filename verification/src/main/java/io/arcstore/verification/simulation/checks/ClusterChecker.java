@@ -1,0 +1,73 @@
+package io.arcstore.verification.simulation.checks;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+
+import io.arcstore.model.Limits;
+import io.arcstore.routing.Document;
+import io.arcstore.verification.history.HistoryChecker;
+import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.history.search.CheckResult;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** All checks of one cluster. A violation throws an {@link AssertionError} from whichever call advances the time. */
+public final class ClusterChecker {
+    private static final int MAX_ROOT_DOCUMENTS = 10_000;
+
+    private final SimulatedCluster cluster;
+
+    private ClusterChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Starts the continuous checks of consensus, epochs, drain and resume. */
+    public static ClusterChecker attachTo(SimulatedCluster cluster) {
+        cluster.getNetwork().addObserver(new ConsensusMonitor()::observeMessage);
+        cluster.getNetwork().addObserver(new TopologyMonitor(cluster)::observeMessage);
+        WriteMonitor writeMonitor = new WriteMonitor(cluster);
+        cluster.getNetwork().setCallObserver(writeMonitor::observeCall);
+        writeMonitor.pollFences();
+        return new ClusterChecker(cluster);
+    }
+
+    /** Waits until the cluster is healthy and its replicas are identical. No fault or load may be active. */
+    public void awaitConvergence() {
+        new ConvergenceCheck(cluster).awaitConvergence();
+    }
+
+    /**
+     * Reads the whole of each root into the history, checks that such a read is local, and checks that an export yields
+     * the same documents. {@code roots} are all roots that were written, and the cluster has converged.
+     */
+    public void checkDocuments(List<String> roots) {
+        SimulatedClient client = cluster.createClient();
+        List<Document> expected = new ArrayList<>();
+        for (String root : roots) {
+            SubringQuery query =
+                    SubringQuery.ofDescendants(root, Limits.MAX_COORDINATE_SEGMENTS, MAX_ROOT_DOCUMENTS, false);
+            expected.addAll(client.read(List.of(query))
+                    .awaitValue()
+                    .subrings()
+                    .getFirst()
+                    .documents());
+            cluster.runFor(20 * MILLISECOND);
+            LocalityCheck.checkRead(cluster, client, query);
+        }
+        expected.sort(Comparator.comparing(document -> document.stored().position()));
+        List<Document> exported = client.awaitExport();
+        if (!SimulatedClient.listDocuments(exported).equals(SimulatedClient.listDocuments(expected))) {
+            throw new AssertionError("the export differs from the reads\n" + exported + "\n" + expected);
+        }
+    }
+
+    /** Checks that everything the clients have seen so far is linearizable (P1, P2, P7, P8). */
+    public void checkHistory() {
+        CheckResult result = HistoryChecker.checkHistory(cluster.getHistory().getOperations());
+        if (!result.isLinearizable()) {
+            throw new AssertionError("the verdict on the history is " + result.verdict() + "\n" + result.explanation());
+        }
+    }
+}

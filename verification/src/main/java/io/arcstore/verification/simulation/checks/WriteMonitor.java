@@ -1,0 +1,95 @@
+package io.arcstore.verification.simulation.checks;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.verification.simulation.cluster.Operator;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Checks that no write passes a successful drain (P4), and that none is accepted on a superseded epoch (P6). */
+final class WriteMonitor {
+    private static final long POLL_INTERVAL_NANOS = 50 * MILLISECOND;
+
+    private record ClosedFence(long arcId, long epoch) {}
+
+    private final SimulatedCluster cluster;
+    private final Map<ClosedFence, Long> fencedVersions = new HashMap<>();
+
+    WriteMonitor(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Returns the check of the response to a request that a node is about to handle. */
+    Consumer<Response> observeCall(Request request) {
+        if (request instanceof Request.Write write && !write.isRetry()) {
+            Placement placement = cluster.getTopology().findPlacement(write.arcId());
+            if (placement != null && write.arcEpoch() < placement.arc().getEpoch()) {
+                return response -> checkStaleWrite(write, placement.arc(), response);
+            }
+        } else if (request instanceof ControllerRequest.Drain drain) {
+            return response -> checkDrain(drain.nodeIds(), response);
+        }
+        return _ -> {};
+    }
+
+    /** Checks from now on that all replicas behind one closed fence have the same last version, whenever they are seen. */
+    void pollFences() {
+        if (cluster.getTopology().getCluster().isDraining()) {
+            for (String nodeId : cluster.getNodeIds()) {
+                cluster.getInspector().listReplicas(nodeId).forEach(this::checkFence);
+            }
+        }
+        cluster.getEnvironment().events().schedule(POLL_INTERVAL_NANOS, this::pollFences);
+    }
+
+    private void checkFence(ArcReplica replica) {
+        if (replica.findMachine() instanceof ArcStateMachine machine
+                && machine.getArc().fence().isClosed()) {
+            ClosedFence fence =
+                    new ClosedFence(replica.getArcId(), machine.getArc().fence().epoch());
+            long version = fencedVersions.computeIfAbsent(fence, _ -> machine.getLastVersion());
+            if (version != machine.getLastVersion()) {
+                throw new AssertionError("P4: the last version changed from " + version + " to "
+                        + machine.getLastVersion() + " behind " + fence);
+            }
+        }
+    }
+
+    private void checkStaleWrite(Request.Write write, Arc arc, Response response) {
+        cluster.getEnvironment().coverage().increment("stale_epoch_writes_checked");
+        if (response instanceof Response.WriteResult) {
+            throw new AssertionError(
+                    "P6: arc " + arc.id() + " was on epoch " + arc.getEpoch() + " and accepted " + write);
+        }
+    }
+
+    private void checkDrain(List<String> nodeIds, Response response) {
+        Topology topology = cluster.getTopology();
+        if (!Operator.isComplete(response, true)
+                || ((ControllerResponse.FenceProgress) response).epoch() != topology.getEpoch()) {
+            return;
+        }
+        cluster.getEnvironment().coverage().increment("drains_checked");
+        for (Placement placement : topology.getPlacements()) {
+            Arc arc = placement.arc();
+            if (arc.id() != Arc.CONTROLLER_ID
+                    && !arc.fence().isClosed()
+                    && !Collections.disjoint(placement.getInvolvedNodes(), nodeIds)) {
+                throw new AssertionError("P4: the drain of " + nodeIds + " succeeded without a fence in " + placement);
+            }
+        }
+    }
+}

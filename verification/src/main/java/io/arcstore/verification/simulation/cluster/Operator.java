@@ -1,0 +1,206 @@
+package io.arcstore.verification.simulation.cluster;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Position;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.Split;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.controller.ControllerHost;
+import io.arcstore.node.controller.ManualOrders;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse.FenceProgress;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.verification.simulation.environment.ClientProcess;
+import io.arcstore.verification.simulation.environment.EventQueue;
+import io.arcstore.verification.simulation.environment.Network;
+import io.arcstore.verification.simulation.environment.NodeProcess;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Administers a simulated cluster. Requests travel over the network from the host "operator". Orders for single arcs,
+ * which only the planner gives in production, are committed directly on the leader of the controller.
+ */
+public final class Operator {
+    private static final long TIMEOUT_NANOS = 10 * SECOND;
+    private static final long ORDER_RETRY_NANOS = 50 * MILLISECOND;
+
+    private final SimulatedCluster cluster;
+    private final ClientProcess process;
+
+    Operator(SimulatedCluster cluster, ClientProcess process) {
+        this.cluster = cluster;
+        this.process = process;
+    }
+
+    /** Calls the leader of the controller. A {@link Response.Refusal} is a value of the reply, not a failure. */
+    public Reply<Response> callController(ControllerRequest request) {
+        Reply<Response> reply = createReply();
+        process.getRouter().adoptTopology(cluster.getTopology());
+        process.getRouter().callController(request, TIMEOUT_NANOS, reply::succeed);
+        return reply;
+    }
+
+    public Reply<Response> callNode(String nodeId, Request request) {
+        Reply<Response> reply = createReply();
+        process.getRouter().callNode(Network.getAddress(nodeId), request, TIMEOUT_NANOS, reply::succeed);
+        return reply;
+    }
+
+    /** Makes a node from {@link SimulatedCluster#startSpareNode} a member. */
+    public Reply<Response> addNode(String nodeId) {
+        return changeMembers(new ControllerRequest.AddNodes(null, List.of(ClusterConfig.createMember(nodeId))));
+    }
+
+    public Reply<Response> changeMembers(ControllerRequest.MemberChange change) {
+        return callController(new ControllerRequest.ChangeMembers(change, false));
+    }
+
+    public Reply<Response> requestDrain(List<String> nodeIds) {
+        return callController(new ControllerRequest.Drain(nodeIds));
+    }
+
+    public Reply<Response> requestResume() {
+        return callController(new ControllerRequest.Resume());
+    }
+
+    /** Repeats a drain until it reports success. */
+    public void awaitDrain(List<String> nodeIds) {
+        cluster.waitUntil(
+                "the drain succeeds", () -> isComplete(requestDrain(nodeIds).awaitValue(), true));
+    }
+
+    /** Repeats a resume until it is accepted and every fence is open. */
+    public void awaitResume() {
+        cluster.waitUntil(
+                "the resume succeeds", () -> isComplete(requestResume().awaitValue(), false));
+    }
+
+    /** Returns whether {@code response} reports a successful drain or, without {@code isDraining}, resume. */
+    public static boolean isComplete(@Nullable Response response, boolean isDraining) {
+        return response instanceof FenceProgress progress
+                && progress.isDraining() == isDraining
+                && progress.pendingArcIds().isEmpty();
+    }
+
+    /** Orders a move. Like each order, it yields the epoch that has the order, and the arc carries it out afterwards. */
+    public Reply<Long> orderMove(long arcId, List<String> targetOwners) {
+        return commitOrder(
+                "move arc " + arcId + " to " + targetOwners,
+                base -> base.findPlacement(arcId) instanceof Placement row
+                                && row.split() == null
+                                && targetOwners.stream()
+                                        .allMatch(nodeId ->
+                                                base.findMember(nodeId) instanceof Member member && !member.isLeaving())
+                        ? ManualOrders.draftMove(base, arcId, targetOwners)
+                        : null);
+    }
+
+    public Reply<Long> orderLeader(long arcId, String nodeId) {
+        return commitOrder(
+                "prefer " + nodeId + " as leader of arc " + arcId,
+                base -> base.findPlacement(arcId) == null
+                        ? null
+                        : ManualOrders.draftPreferredLeader(base, arcId, nodeId));
+    }
+
+    /** Orders a split just before {@code coordinate}, which may be a root or lie inside one. */
+    public Reply<Long> orderRangeSplit(String coordinate) {
+        Position position = cluster.getInspector().getPosition(coordinate);
+        boolean isRoot = Coordinate.parse(coordinate).segments().size() <= RootDepths.DEFAULT_DEPTH;
+        List<Position> boundaries = List.of(isRoot ? Position.fromHash(position.getRootHash()) : position);
+        return orderSplit(
+                "split before " + coordinate,
+                position,
+                (epoch, firstArcId) -> new Split.RangeSplit(epoch, firstArcId, boundaries));
+    }
+
+    /** Orders the part of {@code collection} above its highest child to be divided into stripes. */
+    public Reply<Long> orderStripeSplit(String collection, int stripeCount) {
+        Position position = cluster.getInspector().getPosition(collection);
+        return orderSplit(
+                "split " + collection + " into " + stripeCount + " stripes",
+                cluster.getInspector().getPosition(collection + "/" + Character.toString(Character.MAX_CODE_POINT)),
+                (epoch, firstArcId) -> new Split.StripeSplit(epoch, firstArcId, position, stripeCount));
+    }
+
+    private Reply<Long> orderSplit(String description, Position position, BiFunction<Long, Long, Split> factory) {
+        return commitOrder(description, base -> {
+            long arcId = Objects.requireNonNull(base.getArcIndex().findContaining(position))
+                    .id();
+            return base.getPlacement(arcId).isChanging() ? null : ManualOrders.draftSplit(base, arcId, factory);
+        });
+    }
+
+    private Reply<Long> commitOrder(String description, Function<Topology, @Nullable TopologyDelta> drafter) {
+        cluster.getEnvironment().trace().recordEvent("ORDER", description);
+        PendingOrder order = new PendingOrder(description, drafter);
+        order.attemptCommit();
+        return order.reply;
+    }
+
+    private <T> Reply<T> createReply() {
+        return new Reply<>(cluster.getEnvironment().events());
+    }
+
+    /** Repeats an order until it commits or times out. Its drafter returns null while the order is not allowed. */
+    private final class PendingOrder {
+        private final Reply<Long> reply = createReply();
+        private final EventQueue events = cluster.getEnvironment().events();
+        private final long deadlineNanos = events.getNanos() + TIMEOUT_NANOS;
+        private final String description;
+        private final Function<Topology, @Nullable TopologyDelta> drafter;
+        private @Nullable NodeProcess committingProcess;
+
+        PendingOrder(String description, Function<Topology, @Nullable TopologyDelta> drafter) {
+            this.description = description;
+            this.drafter = drafter;
+        }
+
+        void attemptCommit() {
+            if (reply.isDone()) {
+                return;
+            }
+            if (events.getNanos() >= deadlineNanos) {
+                reply.fail(new ArcstoreException(
+                        ErrorCode.OUTCOME_UNKNOWN, "no controller confirmed the order to " + description));
+                return;
+            }
+            String leaderId = cluster.getInspector().findLeader(Arc.CONTROLLER_ID);
+            if (leaderId != null
+                    && (committingProcess == null || committingProcess.getLoop().isStopped())) {
+                NodeProcess leader = cluster.getNode(leaderId).getProcess();
+                committingProcess = leader;
+                leader.getLoop().execute(() -> commitOn(leader.getEndpoint().getControllerHost()));
+            }
+            events.schedule(ORDER_RETRY_NANOS, this::attemptCommit);
+        }
+
+        private void commitOn(ControllerHost host) {
+            TopologyDelta delta = reply.isDone() ? null : drafter.apply(host.getTopology());
+            if (delta == null) {
+                committingProcess = null;
+                return;
+            }
+            host.commit(delta, isCommitted -> {
+                committingProcess = null;
+                if (isCommitted && !reply.isDone()) {
+                    reply.succeed(delta.epoch());
+                }
+            });
+        }
+    }
+}

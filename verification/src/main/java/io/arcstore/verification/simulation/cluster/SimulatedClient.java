@@ -1,0 +1,216 @@
+package io.arcstore.verification.simulation.cluster;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.RootDepths;
+import io.arcstore.routing.Document;
+import io.arcstore.routing.ExportPage;
+import io.arcstore.routing.Operation;
+import io.arcstore.routing.Page;
+import io.arcstore.routing.Subring;
+import io.arcstore.routing.SubringResult;
+import io.arcstore.verification.history.HistoryRecorder;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.ObservedDocument;
+import io.arcstore.verification.history.Operation.Outcome;
+import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.environment.ClientProcess;
+import io.arcstore.verification.simulation.environment.Environment;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A client whose reads and writes are recorded in the history of its cluster. */
+public final class SimulatedClient {
+    private final ClientProcess process;
+    private final Environment environment;
+    private final HistoryRecorder history;
+    private long timeoutNanos = 5 * SECOND;
+
+    SimulatedClient(ClientProcess process, Environment environment, HistoryRecorder history) {
+        this.process = process;
+        this.environment = environment;
+        this.history = history;
+    }
+
+    /** Returns the name of the host, for partitions and message filters. */
+    public String getId() {
+        return process.getId();
+    }
+
+    /** Returns the process. Calls made directly on its router are not recorded. */
+    public ClientProcess getProcess() {
+        return process;
+    }
+
+    public void setTimeout(long nanos) {
+        timeoutNanos = nanos;
+    }
+
+    public Reply<Long> put(String coordinate, String json) {
+        return write(List.of(Mutation.put(coordinate, json)));
+    }
+
+    public Reply<Long> delete(String coordinate) {
+        return write(List.of(Mutation.delete(coordinate)));
+    }
+
+    /** Sends an atomic batch. The result is its version. */
+    public Reply<Long> write(List<Mutation> mutations) {
+        HistoryRecorder.PendingWrite pending = history.invokeWrite(getId(), mutations);
+        Reply<Long> reply = createReply("write");
+        reply.addListener(() -> pending.recordOutcome(
+                toOutcome(reply.findErrorCode()), Objects.requireNonNullElse(reply.findValue(), 0L)));
+        process.getRouter()
+                .write(
+                        mutations.stream().map(SimulatedClient::toOperation).toList(),
+                        timeoutNanos,
+                        reply::succeed,
+                        reply::fail);
+        return reply;
+    }
+
+    public Reply<Page> get(String coordinate) {
+        return read(List.of(SubringQuery.ofDocument(coordinate)));
+    }
+
+    /** Reads one document and waits for its JSON text, which is null if the document is absent. */
+    public @Nullable String awaitJson(String coordinate) {
+        List<ObservedDocument> documents =
+                listDocuments(get(coordinate).awaitValue().subrings().getFirst().documents());
+        return documents.isEmpty() ? null : documents.getFirst().value();
+    }
+
+    /** Reads one snapshot of {@code queries}, whose coordinates are in one root. */
+    public Reply<Page> read(List<SubringQuery> queries) {
+        return sendRead(
+                queries, queries.stream().map(SimulatedClient::toSubring).toList());
+    }
+
+    /**
+     * Continues {@code query} at the cursor of {@code previous}. The query has depth 1 and its coordinate holds no
+     * document, so that the history can express the cursor as a bound.
+     */
+    public Reply<Page> readNextPage(SubringQuery query, SubringResult previous) {
+        String lastSegment =
+                previous.documents().getLast().getCoordinate().segments().getLast();
+        SubringQuery remainder = query.descending()
+                ? query.withBounds(query.after(), lastSegment)
+                : query.withBounds(lastSegment, query.before());
+        environment.coverage().increment("cursor_reads");
+        return sendRead(List.of(remainder), List.of(toSubring(query).withCursor(previous.cursor())));
+    }
+
+    /** Exports every document and waits for the last page. The export is not recorded in the history. */
+    public List<Document> awaitExport() {
+        List<Document> documents = new ArrayList<>();
+        String cursor = null;
+        do {
+            Reply<ExportPage> reply = createReply("export");
+            process.getRouter().exportPage(null, cursor, timeoutNanos, reply::succeed, reply::fail);
+            ExportPage page = reply.awaitValue();
+            documents.addAll(page.documents());
+            cursor = page.cursor();
+        } while (cursor != null);
+        return documents;
+    }
+
+    /** Converts documents to a form that is compared by value. */
+    public static List<ObservedDocument> listDocuments(List<Document> documents) {
+        return documents.stream()
+                .map(document -> new ObservedDocument(
+                        document.getCoordinate().toString(),
+                        document.getVersion(),
+                        new String(document.getJson(), StandardCharsets.UTF_8)))
+                .toList();
+    }
+
+    private Reply<Page> sendRead(List<SubringQuery> queries, List<Subring> subrings) {
+        HistoryRecorder.PendingRead pending = history.invokeRead(getId(), queries);
+        // A result without a cursor claims that no document follows, so it must also answer a higher limit.
+        List<HistoryRecorder.PendingRead> completenessClaims = queries.stream()
+                .map(query -> history.invokeRead(
+                        getId(),
+                        List.of(new SubringQuery(
+                                query.coordinate(),
+                                query.depth(),
+                                query.limit() + 1,
+                                query.descending(),
+                                query.after(),
+                                query.before()))))
+                .toList();
+        Reply<Page> reply = createReply("read");
+        Consumer<Page> onPage = page -> {
+            List<List<ObservedDocument>> results = page.subrings().stream()
+                    .map(result -> listDocuments(result.documents()))
+                    .toList();
+            pending.recordResults(results);
+            for (int index = 0; index < queries.size(); index++) {
+                int limit = queries.get(index).limit();
+                if (page.subrings().get(index).cursor() == null
+                        && limit > 0
+                        && results.get(index).size() >= limit) {
+                    completenessClaims.get(index).recordResults(List.of(results.get(index)));
+                }
+            }
+            reply.succeed(page);
+        };
+        process.getRouter().read(getRoot(queries.getFirst()), subrings, timeoutNanos, onPage, reply::fail);
+        return reply;
+    }
+
+    private <T> Reply<T> createReply(String kind) {
+        Reply<T> reply = new Reply<>(environment.events());
+        reply.addListener(() -> environment
+                .coverage()
+                .increment(kind + "_"
+                        + Objects.toString(reply.findErrorCode(), "ok").toLowerCase(Locale.ROOT)));
+        return reply;
+    }
+
+    private static String getRoot(SubringQuery query) {
+        return RootDepths.DEFAULT.getRoot(Coordinate.parse(query.coordinate())).toString();
+    }
+
+    private static Subring toSubring(SubringQuery query) {
+        String path = query.coordinate()
+                .substring(
+                        Math.min(getRoot(query).length() + 1, query.coordinate().length()));
+        return new Subring(path, query.depth(), query.limit(), query.descending(), query.after(), query.before(), null);
+    }
+
+    private static Operation toOperation(Mutation mutation) {
+        byte[] json = Objects.requireNonNullElse(mutation.value(), "").getBytes(StandardCharsets.UTF_8);
+        Operation operation = switch (mutation.kind()) {
+            case PUT -> Operation.put(mutation.coordinate(), json);
+            case PATCH -> Operation.patch(mutation.coordinate(), json);
+            case DELETE -> Operation.delete(mutation.coordinate());
+            case DELETE_RECURSIVE -> Operation.deleteSubtree(mutation.coordinate());
+            case CHECK -> Operation.check(mutation.coordinate());
+        };
+        if (mutation.ifAbsent()) {
+            return operation.ifAbsent();
+        }
+        return mutation.ifVersion() == 0 ? operation : operation.ifVersion(mutation.ifVersion());
+    }
+
+    private static Outcome toOutcome(@Nullable ErrorCode code) {
+        if (code == null) {
+            return Outcome.APPLIED;
+        }
+        return switch (code) {
+            case CONDITION_FAILED -> Outcome.CONDITION_FAILED;
+            case NOT_FOUND -> Outcome.NOT_FOUND;
+            case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
+            case STALE_EPOCH, NOT_OWNER, STALE_FLOOR, SPANS_ARCS ->
+                throw new AssertionError("a write ended with the internal code " + code);
+            default -> Outcome.REFUSED;
+        };
+    }
+}

@@ -1,0 +1,133 @@
+package io.arcstore.verification.simulation.environment;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Usage;
+import io.arcstore.node.port.DocumentCursor;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreView;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One immutable version of the documents of a store. A change copies the table, which is small in a simulation. */
+public final class DocumentTable implements StoreView {
+    static final DocumentTable EMPTY = new DocumentTable(List.of());
+
+    private final List<NavigableMap<Position, StoredDocument>> lanes;
+
+    private DocumentTable(List<NavigableMap<Position, StoredDocument>> lanes) {
+        this.lanes = lanes;
+    }
+
+    @Override
+    public @Nullable StoredDocument findDocument(int lane, Position position) {
+        return lane < lanes.size() ? lanes.get(lane).get(position) : null;
+    }
+
+    @Override
+    public DocumentCursor openCursor(int lane, Interval interval, boolean isDescending) {
+        if (interval.isEmpty()) {
+            throw new IllegalArgumentException("the interval of a cursor must not be empty, but is " + interval);
+        }
+        return new Cursor(getRange(lane, interval), isDescending);
+    }
+
+    public List<StoredDocument> getDocuments(int lane, Interval interval) {
+        return List.copyOf(getRange(lane, interval).values());
+    }
+
+    public int getDocumentCount() {
+        return lanes.stream().mapToInt(Map::size).sum();
+    }
+
+    Usage measureUsage(int lane, Interval interval) {
+        NavigableMap<Position, StoredDocument> range = getRange(lane, interval);
+        long byteCount = 0;
+        for (StoredDocument document : range.values()) {
+            byteCount += document.getByteCount();
+        }
+        return new Usage(range.size(), byteCount);
+    }
+
+    /** Returns the table after {@code operation}: this one if it does not concern documents. */
+    DocumentTable apply(StoreOperation operation) {
+        DocumentTable result = this;
+        if (operation instanceof StoreOperation.PutDocument put) {
+            result = copyLane(put.lane());
+            result.lanes.get(put.lane()).put(put.document().position(), put.document());
+        } else if (operation instanceof StoreOperation.DeleteDocument delete) {
+            result = copyLane(delete.lane());
+            result.lanes.get(delete.lane()).remove(delete.position());
+        } else if (operation instanceof StoreOperation.DeleteInterval delete) {
+            result = copyLane(delete.lane());
+            result.getRange(delete.lane(), delete.interval()).clear();
+        }
+        return result;
+    }
+
+    private DocumentTable copyLane(int lane) {
+        List<NavigableMap<Position, StoredDocument>> copy = new ArrayList<>(lanes);
+        while (copy.size() <= lane) {
+            copy.add(new TreeMap<>());
+        }
+        copy.set(lane, new TreeMap<>(copy.get(lane)));
+        return new DocumentTable(copy);
+    }
+
+    private NavigableMap<Position, StoredDocument> getRange(int lane, Interval interval) {
+        return lane >= lanes.size() || interval.isEmpty()
+                ? Collections.emptyNavigableMap()
+                : lanes.get(lane).subMap(interval.start(), true, interval.end(), false);
+    }
+
+    private static final class Cursor implements DocumentCursor {
+        private final NavigableMap<Position, StoredDocument> range;
+        private final boolean isDescending;
+
+        /** The next document is the first at or after this position or, if descending, the last before it. */
+        private Position boundary;
+
+        private @Nullable StoredDocument current;
+
+        Cursor(NavigableMap<Position, StoredDocument> range, boolean isDescending) {
+            this.range = range;
+            this.isDescending = isDescending;
+            this.boundary = isDescending ? Position.MAX.getSubtreeEnd() : Position.MIN;
+        }
+
+        @Override
+        public @Nullable Position advance() {
+            Map.Entry<Position, StoredDocument> entry =
+                    isDescending ? range.lowerEntry(boundary) : range.ceilingEntry(boundary);
+            current = entry == null ? null : entry.getValue();
+            if (entry == null) {
+                return null;
+            }
+            boundary = isDescending ? entry.getKey() : entry.getKey().getSuccessor();
+            return entry.getKey();
+        }
+
+        @Override
+        public StoredDocument getDocument() {
+            return Objects.requireNonNull(current, "the cursor is not at a document");
+        }
+
+        @Override
+        public void skipTo(Position newBoundary) {
+            if (isDescending ? boundary.isBefore(newBoundary) : newBoundary.isBefore(boundary)) {
+                throw new IllegalArgumentException("boundary " + newBoundary + " is behind the cursor at " + boundary);
+            }
+            boundary = newBoundary;
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,93 @@
+package io.arcstore.verification.simulation.environment;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MICROSECOND;
+
+import org.jspecify.annotations.Nullable;
+
+/** The two stores of one running process, and the faults of the device under them. */
+public final class SimulatedDisk {
+    private static final long MIN_LATENCY_NANOS = 20 * MICROSECOND;
+    private static final long HEALTHY_MAX_LATENCY_NANOS = 2000 * MICROSECOND;
+
+    final EventLoop loop;
+    final RandomSource random;
+    final Coverage coverage;
+    private final Channel logCompletions;
+    private final Channel storeCompletions;
+    private final SimulatedLogStore log;
+    private final SimulatedDocumentStore store;
+    private long maxLatencyNanos = HEALTHY_MAX_LATENCY_NANOS;
+    private boolean isFull;
+    private @Nullable Runnable onSyncFailure;
+
+    public SimulatedDisk(DiskImage image, EventLoop loop, RandomSource random, Coverage coverage) {
+        this.loop = loop;
+        this.random = random;
+        this.coverage = coverage;
+        this.logCompletions = loop.createChannel();
+        this.storeCompletions = loop.createChannel();
+        this.log = new SimulatedLogStore(image.logRecords, this);
+        this.store = new SimulatedDocumentStore(image.storeContent, this);
+    }
+
+    public SimulatedLogStore getLog() {
+        return log;
+    }
+
+    public SimulatedDocumentStore getStore() {
+        return store;
+    }
+
+    /** Returns one of the images that a crash at this moment may leave. */
+    public DiskImage drawCrashImage() {
+        return new DiskImage(log.drawSurvivingRecords(), store.drawSurvivingContent());
+    }
+
+    /** Makes each operation take up to {@code nanos}; 0 restores the healthy latency. */
+    public void setMaxLatency(long nanos) {
+        maxLatencyNanos = Math.max(nanos, HEALTHY_MAX_LATENCY_NANOS);
+    }
+
+    /** While the log is hung, no append completes. */
+    public void setLogHung(boolean isHung) {
+        logCompletions.setHeld(isHung);
+    }
+
+    /** While the document store is hung, no write or flush completes. */
+    public void setStoreHung(boolean isHung) {
+        storeCompletions.setHeld(isHung);
+    }
+
+    public void setFull(boolean shouldBeFull) {
+        isFull = shouldBeFull;
+    }
+
+    /** Runs {@code onFailure}, which must stop the process, in place of the next sync. Null withdraws the fault. */
+    public void failNextSync(@Nullable Runnable onFailure) {
+        onSyncFailure = onFailure;
+    }
+
+    boolean isFull() {
+        return isFull;
+    }
+
+    long drawLatency() {
+        return random.nextLong(MIN_LATENCY_NANOS, random.drawChance(0.25) ? maxLatencyNanos : maxLatencyNanos / 8);
+    }
+
+    void completeLogSync(Runnable completion) {
+        logCompletions.post(drawLatency(), () -> finishSync(completion));
+    }
+
+    void completeStoreSync(Runnable completion) {
+        storeCompletions.post(4 * drawLatency(), () -> finishSync(completion));
+    }
+
+    void completeStoreWrite(Runnable completion) {
+        storeCompletions.post(drawLatency(), completion);
+    }
+
+    private void finishSync(Runnable completion) {
+        (onSyncFailure == null ? completion : onSyncFailure).run();
+    }
+}

@@ -1,0 +1,175 @@
+package io.arcstore.verification.simulation.environment;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+
+import io.arcstore.model.Usage;
+import io.arcstore.node.port.DocumentStore;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreOperation.TrackUsage;
+import io.arcstore.node.port.StoreSnapshot;
+import io.arcstore.node.port.StoreView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * An in-memory document store. A read runs later, on any version from the last one reported as written when it was
+ * requested to the newest. A crash keeps any prefix of the batches that includes the flushed ones.
+ */
+public final class SimulatedDocumentStore implements DocumentStore {
+    private static final long MAX_MEASUREMENT_NANOS = 200 * MILLISECOND;
+
+    private record Version(List<StoreOperation> batch, DocumentTable documents) {}
+
+    /** {@code error} is what the estimate adds to the true usage, until the measurement ends. */
+    private record TrackedArc(TrackUsage operation, Usage error, boolean isExact) {}
+
+    private final SimulatedDisk disk;
+    private final StoreContent initialContent;
+    private final List<Version> versions = new ArrayList<>();
+    private final Map<Long, TrackedArc> trackedArcs = new TreeMap<>();
+    private int visibleIndex;
+    private int durableIndex;
+    private int openSnapshotCount;
+
+    SimulatedDocumentStore(StoreContent initialContent, SimulatedDisk disk) {
+        this.disk = disk;
+        this.initialContent = initialContent;
+        versions.add(new Version(List.of(), initialContent.documents));
+        initialContent.trackedArcs.forEach(
+                (arcId, track) -> trackedArcs.put(arcId, new TrackedArc(track, Usage.ZERO, true)));
+    }
+
+    @Override
+    public void loadMetadata(BiConsumer<byte[], byte[]> consumer) {
+        initialContent.metadata.forEach(consumer);
+    }
+
+    @Override
+    public void write(List<StoreOperation> batch, Runnable onWritten) {
+        DocumentTable documents = getDocuments();
+        for (StoreOperation operation : batch) {
+            documents = documents.apply(operation);
+            if (operation instanceof TrackUsage track) {
+                startMeasurement(track, documents);
+            } else if (operation instanceof StoreOperation.UntrackUsage untrack) {
+                trackedArcs.remove(untrack.arcId());
+            }
+        }
+        versions.add(new Version(List.copyOf(batch), documents));
+        int index = versions.size() - 1;
+        disk.completeStoreWrite(() -> {
+            visibleIndex = index;
+            onWritten.run();
+        });
+    }
+
+    @Override
+    public void flush(Runnable onDurable) {
+        int index = versions.size() - 1;
+        disk.completeStoreSync(() -> {
+            durableIndex = index;
+            onDurable.run();
+        });
+    }
+
+    @Override
+    public <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
+        int oldestIndex = visibleIndex;
+        runRead(
+                () -> versions.get(disk.random.drawBoundaryBiased(oldestIndex, versions.size() - 1))
+                        .documents(),
+                task,
+                callback);
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot() {
+        return new Snapshot(getDocuments());
+    }
+
+    @Override
+    public Usage getUsage(long arcId) {
+        TrackedArc tracked = trackedArcs.get(arcId);
+        return tracked == null
+                ? Usage.ZERO
+                : getDocuments()
+                        .measureUsage(
+                                tracked.operation().lane(), tracked.operation().interval())
+                        .add(tracked.error());
+    }
+
+    @Override
+    public boolean isUsageExact(long arcId) {
+        TrackedArc tracked = trackedArcs.get(arcId);
+        return tracked == null || tracked.isExact();
+    }
+
+    /** Returns the documents after every batch passed to {@link #write}. */
+    public DocumentTable getDocuments() {
+        return versions.getLast().documents();
+    }
+
+    public int getOpenSnapshotCount() {
+        return openSnapshotCount;
+    }
+
+    StoreContent drawSurvivingContent() {
+        int lastIndex = disk.random.drawBoundaryBiased(durableIndex, versions.size() - 1);
+        disk.coverage.add("unflushed_store_batches_dropped", versions.size() - 1 - lastIndex);
+        StoreContent content = initialContent.copy();
+        versions.subList(0, lastIndex + 1).forEach(version -> content.apply(version.batch(), version.documents()));
+        return content;
+    }
+
+    private void startMeasurement(TrackUsage track, DocumentTable documents) {
+        Usage actual = documents.measureUsage(track.lane(), track.interval());
+        Usage error = track.estimate().add(new Usage(-actual.documentCount(), -actual.byteCount()));
+        TrackedArc estimated = new TrackedArc(track, error, false);
+        trackedArcs.put(track.arcId(), estimated);
+        disk.loop.post(
+                disk.random.nextLong(MAX_MEASUREMENT_NANOS),
+                () -> trackedArcs.replace(track.arcId(), estimated, new TrackedArc(track, Usage.ZERO, true)));
+    }
+
+    private <T> void runRead(Supplier<StoreView> view, Function<StoreView, T> task, Consumer<T> callback) {
+        disk.loop.post(disk.drawLatency() / 2, () -> {
+            T result = task.apply(view.get());
+            disk.loop.post(disk.drawLatency() / 2, () -> callback.accept(result));
+        });
+    }
+
+    private final class Snapshot implements StoreSnapshot {
+        private final DocumentTable documents;
+        private boolean isClosed;
+
+        Snapshot(DocumentTable documents) {
+            this.documents = documents;
+            openSnapshotCount++;
+        }
+
+        @Override
+        public <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
+            checkOpen();
+            runRead(() -> documents, task, callback);
+        }
+
+        @Override
+        public void close() {
+            checkOpen();
+            isClosed = true;
+            openSnapshotCount--;
+        }
+
+        private void checkOpen() {
+            if (isClosed) {
+                throw new IllegalStateException("the snapshot is already closed");
+            }
+        }
+    }
+}
