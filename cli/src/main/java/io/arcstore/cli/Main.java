@@ -1,6 +1,16 @@
 package io.arcstore.cli;
 
 import io.arcstore.bench.BenchCommand;
+import io.arcstore.cli.data.DeleteCommand;
+import io.arcstore.cli.data.ExportCommand;
+import io.arcstore.cli.data.GetCommand;
+import io.arcstore.cli.data.ImportCommand;
+import io.arcstore.cli.data.LocateCommand;
+import io.arcstore.cli.data.PatchCommand;
+import io.arcstore.cli.data.PutCommand;
+import io.arcstore.cli.data.ReadCommand;
+import io.arcstore.cli.data.StatusCommand;
+import io.arcstore.cli.gateway.GatewayCommand;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;
@@ -17,7 +27,18 @@ import picocli.CommandLine.UnmatchedArgumentException;
         mixinStandardHelpOptions = true)
 public final class Main {
     /** The top-level commands, in the order of the help text. */
-    private static final List<Class<?>> COMMANDS = List.of(BenchCommand.class);
+    private static final List<Class<?>> COMMANDS = List.of(
+            GatewayCommand.class,
+            StatusCommand.class,
+            LocateCommand.class,
+            PutCommand.class,
+            GetCommand.class,
+            PatchCommand.class,
+            DeleteCommand.class,
+            ReadCommand.class,
+            ImportCommand.class,
+            ExportCommand.class,
+            BenchCommand.class);
 
     private Main() {}
 

@@ -1,0 +1,44 @@
+package io.arcstore.cli.data;
+
+import io.arcstore.cli.OutputOptions;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.options.ClusterOptions;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** A command that uses one client. The client connects on its first call, so bad input is reported without a cluster. */
+abstract class ClientCommand implements Callable<Integer> {
+    @Mixin
+    final OutputOptions output = new OutputOptions();
+
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec command;
+
+    @Override
+    public final Integer call() throws IOException {
+        validateArguments();
+        try (ArcstoreClient client = ArcstoreClient.open(cluster.toClientOptions())) {
+            return runCommand(client);
+        }
+    }
+
+    /** Checks what picocli does not, with {@link #requireUsage}. */
+    void validateArguments() {}
+
+    /** Returns the exit code. */
+    abstract int runCommand(ArcstoreClient client) throws IOException;
+
+    final void requireUsage(boolean isValid, String message) {
+        if (!isValid) {
+            throw new ParameterException(command.commandLine(), message);
+        }
+    }
+}

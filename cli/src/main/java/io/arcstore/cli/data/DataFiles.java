@@ -1,0 +1,101 @@
+package io.arcstore.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arcstore.cli.Failures;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PushbackInputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/** Opens the files that commands name. {@code -} is a standard stream, and a name that ends in {@code .gz} is gzip. */
+final class DataFiles {
+    static final String STANDARD_STREAM = "-";
+
+    private static final int BUFFER_BYTES = 64 << 10;
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+
+    /** Produces the content of a file. */
+    interface ContentWriter {
+        void writeContent(OutputStream stream) throws IOException;
+    }
+
+    private DataFiles() {}
+
+    /** Returns the content of {@code name} after its byte order mark, if it has one. */
+    static InputStream openInput(String name) throws IOException {
+        InputStream source = name.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(Path.of(name));
+        try {
+            PushbackInputStream input = new PushbackInputStream(
+                    isGzip(name) ? new GZIPInputStream(source, BUFFER_BYTES) : source, BYTE_ORDER_MARK.length);
+            byte[] prefix = input.readNBytes(BYTE_ORDER_MARK.length);
+            if (!Arrays.equals(prefix, BYTE_ORDER_MARK)) {
+                input.unread(prefix);
+            }
+            return input;
+        } catch (IOException failure) {
+            source.close();
+            throw new IOException("cannot read " + name + ": " + Failures.getMessage(failure), failure);
+        }
+    }
+
+    static byte[] readFile(String name, int maxBytes) throws IOException {
+        try (InputStream input = openInput(name)) {
+            byte[] content = input.readNBytes(maxBytes + 1);
+            if (content.length > maxBytes) {
+                throw new ArcstoreException(
+                        ErrorCode.TOO_LARGE, "the input exceeds the limit of " + maxBytes + " bytes");
+            }
+            return content;
+        }
+    }
+
+    /** Returns a buffered stream that, unlike {@link System#out}, reports a full disk and a closed pipe. */
+    static OutputStream openStandardOutput() {
+        return new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+    }
+
+    /** Writes a file that only its owner can read. An existing file is replaced only by complete, durable content. */
+    static void writeFile(String name, ContentWriter content) throws IOException {
+        if (name.equals(STANDARD_STREAM)) {
+            OutputStream stream = openStandardOutput();
+            content.writeContent(stream);
+            stream.flush();
+            return;
+        }
+        Path file = Path.of(name).toAbsolutePath();
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            throw new IOException(name + " exists and is not a regular file; redirect standard output instead");
+        }
+        Path temporaryFile = Files.createTempFile(file.resolveSibling(".").toRealPath(), ".arcstore-", ".tmp");
+        temporaryFile.toFile().deleteOnExit();
+        try (FileOutputStream target = new FileOutputStream(temporaryFile.toFile())) {
+            OutputStream encoder = isGzip(name) ? new GZIPOutputStream(target, BUFFER_BYTES) : target;
+            OutputStream stream = new BufferedOutputStream(encoder, BUFFER_BYTES);
+            content.writeContent(stream);
+            stream.flush();
+            if (encoder instanceof GZIPOutputStream gzip) {
+                gzip.finish();
+            }
+            target.getFD().sync();
+        }
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static boolean isGzip(String name) {
+        return name.toLowerCase(Locale.ROOT).endsWith(".gz");
+    }
+}

@@ -1,0 +1,190 @@
+package io.arcstore.cli.data;
+
+import io.arcstore.cli.Failures;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Limits;
+import io.arcstore.model.RootDepths;
+import io.arcstore.routing.Operation;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a stream of records with bounded memory, and stops at the first line that cannot be read or stored.
+ *
+ * <p>Records are grouped into batches by root. Batches run concurrently, except that a batch waits for every earlier one
+ * with a coordinate in common, so the last record of a coordinate wins. All state belongs to the calling thread.
+ */
+final class Importer {
+    /** A document, and a coordinate in which every character is escaped. */
+    private static final int MAX_LINE_BYTES = Limits.MAX_DOCUMENT_BYTES + (64 << 10);
+
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+    private static final int MAX_UNSENT_BYTES = 1 << 20;
+    private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+    private static final int MAX_IN_FLIGHT_BATCHES = 1024;
+    private static final int MAX_ATTEMPTS = 10;
+    private static final long FIRST_RETRY_DELAY_MILLIS = 50;
+
+    private final Function<List<Operation>, CompletableFuture<Long>> batchWriter;
+    private final RootDepths rootDepths;
+    private final LongConsumer progressListener;
+    private final Map<Coordinate, Batch> unsentByRoot = new LinkedHashMap<>();
+    private final Queue<Batch> inFlight = new ArrayDeque<>();
+    private final Map<String, Batch> lastWriterByCoordinate = new HashMap<>();
+    private long unsentBytes;
+    private long inFlightBytes;
+    private long storedCount;
+    private long unknownCount;
+    private @Nullable Failure failure;
+
+    /** The first line that is not known to be stored. Every record before it is stored. */
+    record Failure(long lineNumber, Throwable cause) {}
+
+    /** {@code unknownCount} records were sent without an answer, and may have been stored. */
+    record Result(
+            long storedCount, long unknownCount, @Nullable Failure failure) {}
+
+    private static final class Batch {
+        final long firstLineNumber;
+        final List<Operation> operations = new ArrayList<>();
+
+        /** Completes with null when the batch is stored, and otherwise with the cause. */
+        final CompletableFuture<@Nullable Throwable> outcome = new CompletableFuture<>();
+
+        long byteCount;
+
+        Batch(long firstLineNumber) {
+            this.firstLineNumber = firstLineNumber;
+        }
+    }
+
+    /** {@code progressListener} receives the number of stored records whenever it grows. */
+    Importer(
+            Function<List<Operation>, CompletableFuture<Long>> batchWriter,
+            RootDepths rootDepths,
+            LongConsumer progressListener) {
+        this.batchWriter = batchWriter;
+        this.rootDepths = rootDepths;
+        this.progressListener = progressListener;
+    }
+
+    Result importRecords(InputStream input) {
+        LineReader reader = new LineReader(input, MAX_LINE_BYTES);
+        try {
+            for (byte[] line = reader.readNonBlankLine();
+                    line != null && failure == null;
+                    line = reader.readNonBlankLine()) {
+                addRecord(JsonLines.parseRecord(line), reader.getLineNumber(), line.length);
+            }
+        } catch (ArcstoreException | IOException cause) {
+            recordFailure(reader.getLineNumber(), cause);
+        }
+        sendUnsentBatches();
+        while (!inFlight.isEmpty()) {
+            awaitOldestBatch();
+        }
+        return new Result(storedCount, unknownCount, failure);
+    }
+
+    private void addRecord(Operation record, long lineNumber, int byteCount) {
+        Coordinate coordinate = Coordinate.parse(record.coordinate());
+        Coordinate root = rootDepths.getRoot(coordinate);
+        Batch batch = unsentByRoot.computeIfAbsent(root, _ -> new Batch(lineNumber));
+        batch.operations.add(Operation.put(coordinate.toString(), record.json()));
+        batch.byteCount += byteCount;
+        unsentBytes += byteCount;
+        if (batch.operations.size() == Limits.MAX_BATCH_OPERATIONS || batch.byteCount >= MAX_BATCH_BYTES) {
+            unsentByRoot.remove(root);
+            sendBatch(batch);
+        } else if (unsentBytes >= MAX_UNSENT_BYTES) {
+            sendUnsentBatches();
+        }
+    }
+
+    private void sendUnsentBatches() {
+        unsentByRoot.values().forEach(this::sendBatch);
+        unsentByRoot.clear();
+    }
+
+    private void sendBatch(Batch batch) {
+        unsentBytes -= batch.byteCount;
+        while (!inFlight.isEmpty()
+                && (inFlight.element().outcome.isDone()
+                        || inFlight.size() >= MAX_IN_FLIGHT_BATCHES
+                        || inFlightBytes >= MAX_IN_FLIGHT_BYTES)) {
+            awaitOldestBatch();
+        }
+        for (Operation operation : batch.operations) {
+            Batch predecessor = lastWriterByCoordinate.get(operation.coordinate());
+            // A write with an unknown outcome could still be applied after this batch.
+            if (predecessor != null && awaitOutcome(predecessor) != null) {
+                return;
+            }
+        }
+        if (failure == null || batch.firstLineNumber < failure.lineNumber()) {
+            batch.operations.forEach(operation -> lastWriterByCoordinate.put(operation.coordinate(), batch));
+            inFlight.add(batch);
+            inFlightBytes += batch.byteCount;
+            attemptWrite(batch, 1);
+        }
+    }
+
+    /** Repeats a batch only after OVERLOADED, which proves that it had no effect. Runs on any thread. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void attemptWrite(Batch batch, int attemptNumber) {
+        batchWriter.apply(batch.operations).whenComplete((_, cause) -> {
+            if (cause != null && hasCode(cause, ErrorCode.OVERLOADED) && attemptNumber < MAX_ATTEMPTS) {
+                CompletableFuture.delayedExecutor(
+                                FIRST_RETRY_DELAY_MILLIS << (attemptNumber - 1), TimeUnit.MILLISECONDS)
+                        .execute(() -> attemptWrite(batch, attemptNumber + 1));
+            } else {
+                batch.outcome.complete(cause);
+            }
+        });
+    }
+
+    private void awaitOldestBatch() {
+        Batch batch = inFlight.remove();
+        Throwable cause = awaitOutcome(batch);
+        inFlightBytes -= batch.byteCount;
+        batch.operations.forEach(operation -> lastWriterByCoordinate.remove(operation.coordinate(), batch));
+        if (cause == null) {
+            storedCount += batch.operations.size();
+            progressListener.accept(storedCount);
+        } else if (hasCode(cause, ErrorCode.OUTCOME_UNKNOWN)) {
+            unknownCount += batch.operations.size();
+        }
+    }
+
+    private @Nullable Throwable awaitOutcome(Batch batch) {
+        Throwable cause = batch.outcome.join();
+        if (cause != null) {
+            recordFailure(batch.firstLineNumber, cause);
+        }
+        return cause;
+    }
+
+    private void recordFailure(long lineNumber, Throwable cause) {
+        if (failure == null || lineNumber < failure.lineNumber()) {
+            failure = new Failure(lineNumber, cause);
+        }
+    }
+
+    private static boolean hasCode(Throwable cause, ErrorCode code) {
+        return Failures.getCode(cause).equals(code.name());
+    }
+}

@@ -1,0 +1,63 @@
+package io.arcstore.cli.data;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.json.JsonReader;
+import io.arcstore.model.json.JsonWriter;
+import io.arcstore.routing.Document;
+import io.arcstore.routing.Operation;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/** The format of import and export: one {@code {"coordinate", "document"}} object per line. */
+final class JsonLines {
+    private JsonLines() {}
+
+    static Operation parseRecord(byte[] line) {
+        return JsonReader.parse(line, ErrorCode.INVALID_DOCUMENT, "record", JsonLines::readRecord);
+    }
+
+    static void writeRecord(OutputStream stream, Document document) {
+        JsonWriter.writeObject(
+                stream,
+                writer -> writer.addString(
+                                "coordinate", document.getCoordinate().toString())
+                        .addDocument("document", replaceLineBreaks(document.getJson())));
+        try {
+            stream.write('\n');
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    /** Replaces CR and LF with spaces, in place. In valid JSON they occur only between tokens. */
+    static byte[] replaceLineBreaks(byte[] json) {
+        for (int index = 0; index < json.length; index++) {
+            if (json[index] == '\n' || json[index] == '\r') {
+                json[index] = ' ';
+            }
+        }
+        return json;
+    }
+
+    private static Operation readRecord(JsonReader reader) {
+        var fields = new Object() {
+            @Nullable
+            String coordinate;
+
+            byte @Nullable [] document;
+        };
+        reader.readObject(name -> {
+            switch (name) {
+                case "coordinate" -> fields.coordinate = reader.readString();
+                case "document" -> fields.document = reader.readDocument();
+                // The output of 'get --json' is a record too. The cluster assigns a new version.
+                case "version" -> reader.skipDocument();
+                default -> throw reader.createUnknownFieldError("coordinate or document");
+            }
+        });
+        return Operation.put(
+                reader.requireField(fields.coordinate, "coordinate"), reader.requireField(fields.document, "document"));
+    }
+}

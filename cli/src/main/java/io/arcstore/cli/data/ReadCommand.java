@@ -1,0 +1,79 @@
+package io.arcstore.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.routing.Document;
+import io.arcstore.routing.Page;
+import io.arcstore.routing.Subring;
+import io.arcstore.routing.SubringResult;
+import io.arcstore.server.gateway.json.ReadRequest;
+import io.arcstore.server.gateway.json.ResultFields;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Prints the body of {@code POST /v1/read}, or one line per document. */
+@Command(
+        name = "read",
+        description = "Read one snapshot of a subtree, or of several subrings.",
+        footer = "%nExample: arcstore read users/8812 profile orders,limit=10,order=desc billing")
+public final class ReadCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "COORDINATE", description = "For example users/8812.")
+    private String coordinate = "";
+
+    @Parameters(
+            index = "1..*",
+            paramLabel = "SUBRING",
+            converter = SubringConverter.class,
+            description =
+                    "PATH[,NAME=VALUE]..., where NAME is depth (default 1), limit (default 100), order (asc or desc), after, before or cursor. Default: the whole subtree, paged.")
+    private List<Subring> subrings = new ArrayList<>();
+
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            description = "Without SUBRING: the number of descendants per page. Default: ${DEFAULT-VALUE}.")
+    private int limit = ReadRequest.DEFAULT_SUBTREE_LIMIT;
+
+    @Option(names = "--cursor", paramLabel = "CURSOR", description = "Without SUBRING: continue an earlier read.")
+    private @Nullable String cursor;
+
+    @Override
+    void validateArguments() {
+        requireUsage(
+                subrings.isEmpty() || (cursor == null && limit == ReadRequest.DEFAULT_SUBTREE_LIMIT),
+                "with SUBRING, write PATH,limit=N,cursor=CURSOR instead of --limit and --cursor");
+    }
+
+    @Override
+    int runCommand(ArcstoreClient client) {
+        Page page = client.read(
+                coordinate,
+                subrings.isEmpty()
+                        ? List.of(ReadRequest.selectSubtree().withLimit(limit).withCursor(cursor))
+                        : subrings);
+        output.printResult(writer -> ResultFields.addPage(writer, page), () -> formatPage(page));
+        return ExitCode.OK;
+    }
+
+    private static String formatPage(Page page) {
+        StringJoiner lines = new StringJoiner("\n");
+        for (SubringResult subring : page.subrings()) {
+            for (Document document : subring.documents()) {
+                lines.add(document.getCoordinate() + "\t" + document.getVersion() + "\t"
+                        + new String(JsonLines.replaceLineBreaks(document.getJson()), UTF_8));
+            }
+            if (subring.cursor() != null) {
+                lines.add("Subring '" + subring.path() + "' continues at cursor " + subring.cursor());
+            }
+        }
+        return lines.add("Epoch " + page.epoch() + ", nodes " + String.join(",", page.nodes()))
+                .toString();
+    }
+}

@@ -1,0 +1,82 @@
+package io.arcstore.cli.data;
+
+import io.arcstore.cli.Table;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.NodeReport;
+import io.arcstore.model.Member;
+import io.arcstore.server.gateway.json.ResultFields;
+import io.arcstore.server.gateway.json.StatusSummary;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+
+/** Prints the body of {@code GET /v1/status}, or a table. */
+@Command(name = "status", description = "Show the epoch, the backlog and the state of each node.")
+public final class StatusCommand extends ClientCommand {
+    @Override
+    int runCommand(ArcstoreClient client) {
+        ClusterStatus status = client.getStatus();
+        output.printResult(writer -> ResultFields.addStatus(writer, status), () -> formatStatus(status));
+        return ExitCode.OK;
+    }
+
+    private static String formatStatus(ClusterStatus status) {
+        StatusSummary summary = StatusSummary.compute(status);
+        StringJoiner lines = new StringJoiner("\n");
+        lines.add("Epoch " + status.getEpoch() + ", migration backlog "
+                + summary.backlog().getTotalRecords() + " records");
+        if (status.isDraining()) {
+            lines.add("Draining: "
+                    + String.join(", ", status.topology().getCluster().drainedNodeIds()));
+        }
+        summary.awaitedNodesByArc().values().stream()
+                .collect(Collectors.groupingBy(
+                        nodeIds -> String.join(", ", nodeIds), TreeMap::new, Collectors.counting()))
+                .forEach((nodeIds, arcCount) -> lines.add("Unavailable: " + arcCount + " arcs wait for " + nodeIds));
+        Table table = new Table(
+                "NODE",
+                "ADDRESS",
+                "ZONE",
+                "WEIGHT",
+                "STATE",
+                "EPOCH",
+                "REPLICAS",
+                "LEADERS",
+                "DOCUMENTS",
+                "BYTES",
+                "BACKLOG",
+                "READS",
+                "WRITES");
+        for (NodeReport node : status.nodes()) {
+            Member member = node.member();
+            table.addRow(
+                    member.id(),
+                    member.address(),
+                    member.zone(),
+                    member.weight(),
+                    describeState(node),
+                    node.getEpoch(),
+                    StatusSummary.countReplicas(node),
+                    StatusSummary.countLeaders(node),
+                    node.getUsage().documentCount(),
+                    node.getUsage().byteCount(),
+                    summary.backlog().getRecords(member.id()),
+                    node.getCounters().getOrDefault("reads", 0L),
+                    node.getCounters().getOrDefault("writes", 0L));
+        }
+        return lines + "\n\n" + table;
+    }
+
+    private static String describeState(NodeReport node) {
+        if (!node.isReachable()) {
+            return "unreachable";
+        }
+        if (node.member().isLeaving()) {
+            return "leaving";
+        }
+        return StatusSummary.countRecoveringReplicas(node) > 0 ? "recovering" : "up";
+    }
+}

@@ -1,0 +1,66 @@
+package io.arcstore.cli.gateway;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.client.options.ClusterOptions;
+import io.arcstore.server.gateway.Gateway;
+import io.arcstore.server.gateway.GatewayOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(name = "run", description = "Run one HTTP gateway in the foreground.", mixinStandardHelpOptions = true)
+final class GatewayRunCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayRunCommand.class);
+    private static final int MAX_PORT = 65_535;
+
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--host", paramLabel = "HOST", description = "The address to bind. Default: ${DEFAULT-VALUE}.")
+    private InetAddress host = InetAddress.getLoopbackAddress();
+
+    @Option(names = "--port", paramLabel = "PORT", description = "The port to bind. Default: ${DEFAULT-VALUE}.")
+    private int port = 7400;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "The number of event loops. Default: half the cores, at most 4.")
+    private int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException {
+        if (port < 0 || port > MAX_PORT) {
+            throw new ParameterException(command.commandLine(), "--port is " + port + "; expected 0 to " + MAX_PORT);
+        }
+        if (threadCount < 1) {
+            throw new ParameterException(
+                    command.commandLine(), "--threads is " + threadCount + "; expected at least 1");
+        }
+        ClientOptions clientOptions = cluster.toClientOptions();
+        try (ArcstoreClient client =
+                ArcstoreClient.open(clientOptions.withIoThreadCount(Math.ceilDiv(threadCount, 2)))) {
+            Gateway gateway = new Gateway(
+                    GatewayOptions.of(new InetSocketAddress(host, port), threadCount), client, clientOptions.token());
+            Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "arcstore-gateway-shutdown"));
+            LOG.info("The gateway listens on {}", gateway.getUrl());
+            gateway.awaitTermination();
+        }
+        return ExitCode.OK;
+    }
+}

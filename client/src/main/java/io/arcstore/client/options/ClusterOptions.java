@@ -1,0 +1,54 @@
+package io.arcstore.client.options;
+
+import io.arcstore.client.ClientOptions;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** A picocli mixin that selects a cluster: a local one by its directory, or any by its seeds. */
+public final class ClusterOptions {
+    @Option(
+            names = "--directory",
+            paramLabel = "D",
+            description = "The directory of a local cluster. Default: .arcstore.")
+    private @Nullable Path directory;
+
+    @Option(names = "--seeds", paramLabel = "HOST:PORT", split = ",", description = "The addresses of some nodes.")
+    private @Nullable List<String> seeds;
+
+    @Mixin
+    private final TokenOptions token = new TokenOptions();
+
+    @Spec(Spec.Target.MIXEE)
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec command;
+
+    /** Returns the seeds and the token. A local cluster supplies its own token, unless there is a {@code --token-file}. */
+    public ClientOptions toClientOptions() throws IOException {
+        if (seeds == null) {
+            ClusterFile cluster =
+                    ClusterFile.load(Objects.requireNonNullElse(directory, ClusterFile.DEFAULT_DIRECTORY));
+            return ClientOptions.of(
+                    cluster.seeds(), token.hasTokenFile() ? token.findToken().orElseThrow() : cluster.token());
+        }
+        if (directory != null) {
+            throw new ParameterException(command.commandLine(), "--directory and --seeds are mutually exclusive");
+        }
+        return ClientOptions.of(
+                seeds,
+                token.findToken()
+                        .orElseThrow(() -> new ArcstoreException(
+                                ErrorCode.UNAUTHENTICATED,
+                                "--seeds needs a token; set " + TokenOptions.ENVIRONMENT_VARIABLE
+                                        + " or pass --token-file")));
+    }
+}

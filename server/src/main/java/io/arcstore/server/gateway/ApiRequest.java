@@ -1,0 +1,150 @@
+package io.arcstore.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A request to an {@link Endpoint}. It receives its body in parts, and is complete when a handler sees it. */
+final class ApiRequest {
+    private final Endpoint endpoint;
+    private final HttpHeaders headers;
+    private final QueryStringDecoder target;
+    private final int maxBodyBytes;
+    private byte[] body = {};
+    private int bodyLength;
+
+    /** Refuses an unknown or repeated query parameter, and a {@code Content-Length} above the limit. */
+    ApiRequest(Endpoint endpoint, HttpRequest head, QueryStringDecoder target) {
+        this.endpoint = endpoint;
+        this.headers = head.headers();
+        this.target = target;
+        long contentLength = HttpUtil.getContentLength(head, (long) endpoint.maxBodyBytes());
+        validateBodyLength(contentLength);
+        this.maxBodyBytes = (int) contentLength;
+        validateQuery();
+    }
+
+    Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    void appendBody(ByteBuf part) {
+        int newLength = bodyLength + part.readableBytes();
+        validateBodyLength(newLength);
+        if (newLength > body.length) {
+            body = Arrays.copyOf(body, Math.max(newLength, Math.min(maxBodyBytes, 2 * body.length)));
+        }
+        part.getBytes(part.readerIndex(), body, bodyLength, part.readableBytes());
+        bodyLength = newLength;
+    }
+
+    int getBodyLength() {
+        return bodyLength;
+    }
+
+    byte[] getBody() {
+        return body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
+    }
+
+    /** Returns the values of the header {@code name}, joined by commas as HTTP defines for a repeated header. */
+    @Nullable
+    String findHeader(String name) {
+        return headers.contains(name) ? String.join(", ", headers.getAll(name)) : null;
+    }
+
+    @Nullable
+    String findQueryValue(String name) {
+        List<String> values = target.parameters().get(name);
+        return values == null ? null : values.getFirst();
+    }
+
+    boolean getQueryFlag(String name) {
+        return switch (findQueryValue(name)) {
+            case null -> false;
+            case "false" -> false;
+            case "true" -> true;
+            default ->
+                throw new ArcstoreException(
+                        ErrorCode.INVALID_REQUEST, "query parameter '" + name + "' must be true or false");
+        };
+    }
+
+    /** Decodes the coordinate in the path. Library decoders replace invalid UTF-8, which would merge distinct paths. */
+    String getCoordinate() {
+        String encoded = target.rawPath().substring(endpoint.getCoordinateOffset());
+        ByteBuffer bytes = ByteBuffer.allocate(encoded.length());
+        for (int index = 0; index < encoded.length(); ) {
+            boolean isEscape = encoded.charAt(index) == '%';
+            bytes.put((byte) (isEscape ? decodeEscape(encoded, index) : encoded.charAt(index)));
+            index += isEscape ? 3 : 1;
+        }
+        try {
+            return UTF_8.newDecoder().decode(bytes.flip()).toString();
+        } catch (CharacterCodingException _) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_COORDINATE, "coordinate is not valid UTF-8 at byte offset " + bytes.position());
+        }
+    }
+
+    private static int decodeEscape(String encoded, int index) {
+        if (index + 2 >= encoded.length()
+                || !HexFormat.isHexDigit(encoded.charAt(index + 1))
+                || !HexFormat.isHexDigit(encoded.charAt(index + 2))) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_COORDINATE,
+                    "coordinate has an invalid percent-encoding at offset " + index + "; encode a percent sign as %25");
+        }
+        int value = HexFormat.fromHexDigits(encoded, index + 1, index + 3);
+        if (value == '/') {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_COORDINATE,
+                    "coordinate has a slash (%2F) inside a segment; percent-encode each segment separately");
+        }
+        return value;
+    }
+
+    private void validateBodyLength(long byteCount) {
+        if (byteCount > 0 && endpoint.maxBodyBytes() == 0) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST, endpoint.method() + " " + endpoint.path() + " takes no request body");
+        }
+        if (byteCount > endpoint.maxBodyBytes()) {
+            throw new ArcstoreException(
+                    ErrorCode.TOO_LARGE,
+                    "the request body has at least " + byteCount + " bytes; the limit is " + endpoint.maxBodyBytes());
+        }
+    }
+
+    private void validateQuery() {
+        Map<String, List<String>> parameters;
+        try {
+            parameters = target.parameters();
+        } catch (IllegalArgumentException _) {
+            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, "the query has an invalid percent-encoding");
+        }
+        parameters.forEach((name, values) -> {
+            if (!endpoint.queryNames().contains(name) || values.size() > 1) {
+                throw new ArcstoreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "query parameter '" + name + "' is unknown or repeated; " + endpoint.method() + " "
+                                + endpoint.path() + " takes " + endpoint.queryNames());
+            }
+        });
+        if (target.uri().indexOf('#') >= 0) {
+            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, "the request target has a '#'; encode it as %23");
+        }
+    }
+}

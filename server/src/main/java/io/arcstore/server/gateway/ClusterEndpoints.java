@@ -1,0 +1,47 @@
+package io.arcstore.server.gateway;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.server.gateway.json.ResultFields;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The endpoints that describe the cluster and the gateway. */
+final class ClusterEndpoints {
+    private static final long ESTIMATED_NODE_BYTES = 2048;
+
+    private ClusterEndpoints() {}
+
+    static List<Endpoint> createEndpoints() {
+        return List.of(
+                Endpoint.of(HttpMethod.GET, "/v1/locate/" + Endpoint.COORDINATE, ClusterEndpoints::locateCoordinate),
+                Endpoint.of(HttpMethod.GET, "/v1/status", (client, _) -> getStatus(client)),
+                Endpoint.ofPublic("/health", (_, _) -> CompletableFuture.completedFuture(createProbeReply())),
+                Endpoint.ofPublic("/ready", (client, _) -> checkReadiness(client)));
+    }
+
+    private static CompletableFuture<Reply> locateCoordinate(ArcstoreClient client, ApiRequest request) {
+        return client.locateAsync(request.getCoordinate())
+                .thenApply(location -> Reply.ofJson(writer -> ResultFields.addLocation(writer, location)));
+    }
+
+    private static CompletableFuture<Reply> getStatus(ArcstoreClient client) {
+        return client.getStatusAsync()
+                .thenApply(status -> Reply.ofJson(
+                        ESTIMATED_NODE_BYTES * status.nodes().size(),
+                        writer -> ResultFields.addStatus(writer, status)));
+    }
+
+    /** Omits the cause, which names addresses, because the caller is not authenticated. */
+    private static CompletableFuture<Reply> checkReadiness(ArcstoreClient client) {
+        return client.fetchTopologyAsync()
+                .handle((_, failure) -> failure == null
+                        ? createProbeReply()
+                        : Reply.ofError(ErrorCode.UNAVAILABLE, "the gateway cannot fetch the topology from any node"));
+    }
+
+    private static Reply createProbeReply() {
+        return Reply.ofJson(writer -> writer.addString("status", "ok"));
+    }
+}

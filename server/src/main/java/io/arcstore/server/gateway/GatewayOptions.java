@@ -1,0 +1,22 @@
+package io.arcstore.server.gateway;
+
+import io.arcstore.model.Limits;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+
+/**
+ * How a gateway listens.
+ *
+ * @param stallTimeout how long an incomplete request may send nothing before it is refused
+ * @param maxBufferedBytes the size of buffered bodies above which requests are refused with OVERLOADED
+ */
+public record GatewayOptions(InetSocketAddress address, int threadCount, Duration stallTimeout, long maxBufferedBytes) {
+    /** Returns the defaults. Parsing and forwarding a body needs about six times its size, hence a 16th of the heap. */
+    public static GatewayOptions of(InetSocketAddress address, int threadCount) {
+        return new GatewayOptions(
+                address,
+                threadCount,
+                Duration.ofSeconds(10),
+                Math.max(2L * Limits.MAX_BATCH_BYTES, Runtime.getRuntime().maxMemory() / 16));
+    }
+}

@@ -1,0 +1,295 @@
+package io.arcstore.server.gateway;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one connection, one at a time and in order. All state belongs to the event loop of the channel.
+ *
+ * <p>A request is routed, authenticated and checked against its size limit from its head alone. After a refusal its body
+ * is discarded, because most clients read the response only when they have sent everything.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    private static final int MAX_INLINE_BYTES = 64 << 10;
+    private static final long MAX_DISCARDED_BYTES = 64L << 20;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+
+    private final GatewayContext gateway;
+    private final Channel channel;
+
+    /** Input that arrived while {@link #isSuspended}. One socket read bounds it, since reading then stops. */
+    private final Queue<Object> pendingInput = new ArrayDeque<>();
+
+    /** Whether the connection waits for the authenticator, a handler or the transmission of a response. */
+    private boolean isSuspended;
+
+    private boolean isDispatching;
+    private boolean keepsAlive;
+    private HttpVersion protocolVersion = HttpVersion.HTTP_1_1;
+    private @Nullable Upload upload;
+    private long chargedBytes;
+    private long discardedBytes;
+    private int idleEventCount;
+
+    /** An accepted request whose body is still arriving. */
+    private record Upload(ApiRequest request, ArcstoreClient client) {}
+
+    HttpConnection(GatewayContext gateway, Channel channel) {
+        this.gateway = gateway;
+        this.channel = channel;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        pendingInput.add(message);
+        dispatchInput();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            channelRead(context, event);
+        } else if (event instanceof IdleStateEvent idle) {
+            idleEventCount = idle.isFirst() ? 1 : idleEventCount + 1;
+            Duration stallTimeout = gateway.options().stallTimeout();
+            if (upload != null) {
+                refuseTruncatedBody(upload, "no data arrived for " + stallTimeout.toMillis() + " ms");
+            } else if (stallTimeout.multipliedBy(idleEventCount).compareTo(IDLE_TIMEOUT) >= 0) {
+                channel.close();
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        pendingInput.forEach(ReferenceCountUtil::release);
+        pendingInput.clear();
+        if (upload != null) {
+            upload = null;
+            chargeBytes(-chargedBytes);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        if (!(failure instanceof IOException)) {
+            LOG.warn("Closing the connection from {}: {}", channel.remoteAddress(), failure.toString());
+        }
+        channel.close();
+    }
+
+    private void dispatchInput() {
+        if (isDispatching) {
+            return;
+        }
+        isDispatching = true;
+        while (!isSuspended && !pendingInput.isEmpty()) {
+            Object message = pendingInput.remove();
+            try {
+                handleInput(message);
+            } catch (RuntimeException failure) {
+                refuseRequest(Reply.ofFailure(failure));
+            } finally {
+                ReferenceCountUtil.release(message);
+            }
+        }
+        isDispatching = false;
+        channel.config().setAutoRead(pendingInput.isEmpty());
+    }
+
+    private void handleInput(Object message) {
+        if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
+            Throwable cause = part.decoderResult().cause();
+            keepsAlive = false;
+            refuseRequest(Reply.ofError(
+                    cause instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_REQUEST,
+                    "malformed HTTP request: " + cause.getMessage()));
+        } else if (message instanceof HttpRequest head) {
+            routeRequest(head);
+        } else if (message instanceof HttpContent content) {
+            receiveContent(content);
+        } else if (upload != null) {
+            refuseTruncatedBody(upload, "the client closed the connection");
+        } else {
+            channel.close();
+        }
+    }
+
+    private void routeRequest(HttpRequest head) {
+        // After a refusal, a client that expects 100 Continue may or may not send the body.
+        keepsAlive = HttpUtil.isKeepAlive(head) && !HttpUtil.is100ContinueExpected(head);
+        protocolVersion = head.protocolVersion();
+        discardedBytes = 0;
+        QueryStringDecoder target = new QueryStringDecoder(head.uri());
+        String path = target.rawPath();
+        HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+        StringJoiner allowedMethods = new StringJoiner(", ");
+        for (Endpoint endpoint : gateway.endpoints()) {
+            if (endpoint.matchesPath(path)) {
+                if (endpoint.method().equals(method)) {
+                    authenticateRequest(endpoint, head, target);
+                    return;
+                }
+                allowedMethods.add(endpoint.method().name());
+            }
+        }
+        refuseRequest(
+                allowedMethods.length() == 0
+                        ? Reply.ofError(ErrorCode.NOT_FOUND, "no route has the path " + path + "; see /openapi.json")
+                        : Reply.ofError(
+                                        ErrorCode.INVALID_REQUEST,
+                                        "method " + head.method() + " is not allowed; expected " + allowedMethods)
+                                .withStatus(HttpResponseStatus.METHOD_NOT_ALLOWED)
+                                .withHeader("Allow", allowedMethods.toString()));
+    }
+
+    private void authenticateRequest(Endpoint endpoint, HttpRequest head, QueryStringDecoder target) {
+        CompletableFuture<ArcstoreClient> authentication = endpoint.isPublic()
+                ? CompletableFuture.completedFuture(gateway.ownClient())
+                : gateway.authenticator().authenticate(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        isSuspended = true;
+        authentication
+                .thenApply(client -> new Upload(new ApiRequest(endpoint, head, target), client))
+                .whenCompleteAsync(
+                        (accepted, failure) -> {
+                            if (failure == null) {
+                                startUpload(accepted, head);
+                            } else {
+                                refuseRequest(Reply.ofFailure(failure));
+                            }
+                        },
+                        this::runOnEventLoop);
+    }
+
+    private void startUpload(Upload accepted, HttpRequest head) {
+        upload = accepted;
+        keepsAlive = HttpUtil.isKeepAlive(head);
+        if (HttpUtil.is100ContinueExpected(head)) {
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+        resumeInput();
+    }
+
+    private void receiveContent(HttpContent content) {
+        Upload current = upload;
+        int byteCount = content.content().readableBytes();
+        if (current == null) {
+            discardedBytes += byteCount;
+            if (discardedBytes > MAX_DISCARDED_BYTES) {
+                channel.close();
+            }
+            return;
+        }
+        ApiRequest request = current.request();
+        if (chargeBytes(byteCount) > gateway.options().maxBufferedBytes()
+                && !request.getEndpoint().isPublic()) {
+            throw new ArcstoreException(
+                    ErrorCode.OVERLOADED,
+                    "the gateway buffers more than " + gateway.options().maxBufferedBytes()
+                            + " bytes of requests and responses; retry later");
+        }
+        request.appendBody(content.content());
+        if (content instanceof LastHttpContent) {
+            sendReply(CompletableFuture.completedFuture(request)
+                    .thenComposeAsync(
+                            _ -> request.getEndpoint().handler().handleRequest(current.client(), request),
+                            selectExecutor(request.getBodyLength())));
+        }
+    }
+
+    private void refuseTruncatedBody(Upload truncated, String cause) {
+        keepsAlive = false;
+        refuseRequest(Reply.ofError(
+                ErrorCode.INVALID_REQUEST,
+                "the request body is truncated after " + truncated.request().getBodyLength() + " bytes: " + cause));
+    }
+
+    private void refuseRequest(Reply refusal) {
+        sendReply(CompletableFuture.completedFuture(refusal));
+    }
+
+    private void sendReply(CompletableFuture<Reply> pendingReply) {
+        upload = null;
+        isSuspended = true;
+        gateway.activeRequestCount().incrementAndGet();
+        pendingReply
+                .thenCompose(reply ->
+                        CompletableFuture.supplyAsync(reply::renderResponse, selectExecutor(reply.estimatedBytes())))
+                .exceptionally(failure -> Reply.ofFailure(failure).renderResponse())
+                .thenAcceptAsync(this::writeResponse, this::runOnEventLoop);
+    }
+
+    private void writeResponse(FullHttpResponse response) {
+        boolean isLast = !keepsAlive || !channel.parent().isOpen();
+        if (isLast || !protocolVersion.isKeepAliveDefault()) {
+            response.headers().set("Connection", isLast ? "close" : "keep-alive");
+        }
+        chargeBytes(response.content().readableBytes() - chargedBytes);
+        channel.writeAndFlush(response).addListener(write -> {
+            chargeBytes(-chargedBytes);
+            gateway.activeRequestCount().decrementAndGet();
+            if (!write.isSuccess()) {
+                channel.close();
+            } else if (isLast) {
+                LingeringClose.start(channel, gateway.options().stallTimeout());
+            } else {
+                resumeInput();
+            }
+        });
+    }
+
+    private void resumeInput() {
+        isSuspended = false;
+        dispatchInput();
+    }
+
+    /** Returns the bytes that all connections buffer afterwards. */
+    private long chargeBytes(long byteCount) {
+        chargedBytes += byteCount;
+        return gateway.bufferedBytes().addAndGet(byteCount);
+    }
+
+    private Executor selectExecutor(long byteCount) {
+        return byteCount > MAX_INLINE_BYTES ? gateway.workers() : this::runOnEventLoop;
+    }
+
+    private void runOnEventLoop(Runnable task) {
+        if (channel.eventLoop().inEventLoop()) {
+            task.run();
+        } else {
+            channel.eventLoop().execute(task);
+        }
+    }
+}

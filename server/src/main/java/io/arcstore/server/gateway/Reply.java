@@ -1,0 +1,113 @@
+package io.arcstore.server.gateway;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.json.JsonWriter;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A response whose body is rendered later, so that the I/O thread of the client never does it.
+ *
+ * @param estimatedBytes decides whether an event loop or a worker thread renders the body
+ */
+record Reply(
+        HttpResponseStatus status,
+        String contentType,
+        Map<String, String> headers,
+        long estimatedBytes,
+        Supplier<byte[]> body) {
+    static final String JSON_TYPE = "application/json";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
+
+    static Reply ofBytes(String contentType, byte[] bytes) {
+        return new Reply(HttpResponseStatus.OK, contentType, Map.of(), bytes.length, () -> bytes);
+    }
+
+    static Reply ofJson(Consumer<JsonWriter> fields) {
+        return ofJson(64, fields);
+    }
+
+    static Reply ofJson(long estimatedBytes, Consumer<JsonWriter> fields) {
+        return new Reply(HttpResponseStatus.OK, JSON_TYPE, Map.of(), estimatedBytes, () -> {
+            ByteArrayOutputStream output = new ByteArrayOutputStream(Math.toIntExact(estimatedBytes));
+            JsonWriter.writeObject(output, fields);
+            return output.toByteArray();
+        });
+    }
+
+    static Reply ofError(ErrorCode code, String message) {
+        Reply reply = ofJson(writer -> writer.addString("error", code.name()).addString("message", message))
+                .withStatus(getStatus(code));
+        return switch (code) {
+            case UNAUTHENTICATED -> reply.withHeader("WWW-Authenticate", "Bearer");
+            case OVERLOADED, UNAVAILABLE, DRAINING -> reply.withHeader("Retry-After", "1");
+            default -> reply;
+        };
+    }
+
+    /** A failure other than an {@link ArcstoreException} is a defect, after which a write may have been applied. */
+    static Reply ofFailure(Throwable failure) {
+        if (unwrapFailure(failure) instanceof ArcstoreException refusal) {
+            return ofError(refusal.getCode(), String.valueOf(refusal.getMessage()));
+        }
+        LOG.error("A request failed with an unexpected exception; report this stack trace as a bug", failure);
+        return ofError(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the log of the gateway");
+    }
+
+    static Throwable unwrapFailure(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    Reply withStatus(HttpResponseStatus newStatus) {
+        return new Reply(newStatus, contentType, headers, estimatedBytes, body);
+    }
+
+    Reply withHeader(String name, String value) {
+        Map<String, String> newHeaders = new LinkedHashMap<>(headers);
+        newHeaders.put(name, value);
+        return new Reply(status, contentType, newHeaders, estimatedBytes, body);
+    }
+
+    FullHttpResponse renderResponse() {
+        byte[] bytes = body.get();
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(bytes));
+        response.headers()
+                .set("Content-Type", contentType)
+                .setInt("Content-Length", bytes.length)
+                .set("Cache-Control", "no-store")
+                .set("X-Content-Type-Options", "nosniff");
+        headers.forEach(response.headers()::set);
+        return response;
+    }
+
+    static HttpResponseStatus getStatus(ErrorCode code) {
+        return switch (code) {
+            case INVALID_COORDINATE, INVALID_DOCUMENT, INVALID_REQUEST, NOT_LOCAL -> HttpResponseStatus.BAD_REQUEST;
+            case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+            case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+            case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case RESUME_REFUSED -> HttpResponseStatus.CONFLICT;
+            case CONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
+            case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            case DRAINING, UNAVAILABLE, STALE_EPOCH, NOT_OWNER, STALE_FLOOR, SPANS_ARCS ->
+                HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
+            case DISK_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
+        };
+    }
+}

@@ -1,0 +1,74 @@
+package io.arcstore.server.gateway.json;
+
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.Location;
+import io.arcstore.client.NodeReport;
+import io.arcstore.model.Member;
+import io.arcstore.model.Usage;
+import io.arcstore.model.json.JsonWriter;
+import io.arcstore.protocol.Backlog;
+import io.arcstore.routing.Document;
+import io.arcstore.routing.Page;
+
+/** Adds the fields of a result to a JSON object. */
+public final class ResultFields {
+    private ResultFields() {}
+
+    public static void addDocument(JsonWriter writer, Document document) {
+        writer.addString("coordinate", document.getCoordinate().toString());
+        Versions.addVersion(writer, document.getVersion()).addDocument("document", document.getJson());
+    }
+
+    public static void addPage(JsonWriter writer, Page page) {
+        writer.addLong("epoch", page.epoch())
+                .addStrings("nodes", page.nodes())
+                .addObjects(
+                        "subrings",
+                        page.subrings(),
+                        subring -> writer.addString("path", subring.path())
+                                .addObjects("documents", subring.documents(), document -> addDocument(writer, document))
+                                .addString("cursor", subring.cursor()));
+    }
+
+    public static void addLocation(JsonWriter writer, Location location) {
+        writer.addLong("epoch", location.epoch())
+                .addObjects(
+                        "arcs",
+                        location.arcs(),
+                        arc -> writer.addLong("id", arc.id())
+                                .addString("leader", arc.leader())
+                                .addStrings("owners", arc.owners()));
+    }
+
+    public static void addStatus(JsonWriter writer, ClusterStatus status) {
+        StatusSummary summary = StatusSummary.compute(status);
+        writer.addLong("epoch", status.getEpoch())
+                .addBoolean("is_draining", status.isDraining())
+                .addLong("backlog_records", summary.backlog().getTotalRecords())
+                .addStrings("drained_nodes", status.topology().getCluster().drainedNodeIds())
+                .addObjects("nodes", status.nodes(), node -> addNode(writer, node, summary.backlog()))
+                .addObjects(
+                        "waiting_arcs",
+                        summary.awaitedNodesByArc().entrySet(),
+                        arc -> writer.addLong("id", arc.getKey()).addStrings("awaited_nodes", arc.getValue()));
+    }
+
+    private static void addNode(JsonWriter writer, NodeReport node, Backlog backlog) {
+        Member member = node.member();
+        Usage usage = node.getUsage();
+        writer.addString("id", member.id())
+                .addString("address", member.address())
+                .addString("zone", member.zone())
+                .addDouble("weight", member.weight())
+                .addBoolean("is_reachable", node.isReachable())
+                .addBoolean("is_leaving", member.isLeaving())
+                .addLong("epoch", node.getEpoch())
+                .addLong("backlog_records", backlog.getRecords(member.id()))
+                .addLong("document_count", usage.documentCount())
+                .addLong("stored_bytes", usage.byteCount())
+                .addLong("replica_count", StatusSummary.countReplicas(node))
+                .addLong("leader_count", StatusSummary.countLeaders(node))
+                .addLong("recovering_replica_count", StatusSummary.countRecoveringReplicas(node))
+                .addObject("counters", counters -> node.getCounters().forEach(counters::addLong));
+    }
+}
