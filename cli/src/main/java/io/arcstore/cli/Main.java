@@ -1,6 +1,8 @@
 package io.arcstore.cli;
 
 import io.arcstore.bench.BenchCommand;
+import io.arcstore.cli.cluster.ClusterCommand;
+import io.arcstore.cli.cluster.NodeCommand;
 import io.arcstore.cli.data.DeleteCommand;
 import io.arcstore.cli.data.ExportCommand;
 import io.arcstore.cli.data.GetCommand;
@@ -38,6 +40,8 @@ public final class Main {
             ReadCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
             BenchCommand.class);
 
     private Main() {}

@@ -24,4 +24,15 @@ public final class Addresses {
         }
         return InetSocketAddress.createUnresolved(matcher.group(1), port);
     }
+
+    /** Parses {@code address} and resolves its host, which blocks. */
+    @SuppressWarnings("AddressSelection")
+    public static InetSocketAddress resolveAddress(String address) {
+        InetSocketAddress parsed = Addresses.parseAddress(address);
+        InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+        if (resolved.isUnresolved()) {
+            throw new ArcstoreException(ErrorCode.UNAVAILABLE, "unknown host " + parsed.getHostString());
+        }
+        return resolved;
+    }
 }

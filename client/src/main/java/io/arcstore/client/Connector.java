@@ -36,7 +36,7 @@ final class Connector implements AutoCloseable {
 
     /** Attaches {@code connection} to a new socket, or closes it. Neither happens before this method returns. */
     void openSocket(String address, EventLoop eventLoop, NodeConnection connection) {
-        CompletableFuture.supplyAsync(() -> resolveAddress(address), resolver)
+        CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(address), resolver)
                 .thenAcceptAsync(remote -> connectSocket(remote, eventLoop, connection), eventLoop)
                 .exceptionallyAsync(
                         failure -> {
@@ -80,15 +80,5 @@ final class Connector implements AutoCloseable {
                         connection.closeAfterFailure(result.cause());
                     }
                 });
-    }
-
-    @SuppressWarnings("AddressSelection")
-    private static InetSocketAddress resolveAddress(String address) {
-        InetSocketAddress parsed = Addresses.parseAddress(address);
-        InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
-        if (resolved.isUnresolved()) {
-            throw new IllegalArgumentException("unknown host " + parsed.getHostString());
-        }
-        return resolved;
     }
 }

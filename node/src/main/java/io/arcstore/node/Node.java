@@ -137,6 +137,9 @@ public final class Node implements NodeEndpoint {
     public void onRequest(Request request, Consumer<Response> responder) {
         switch (request) {
             case Request.GetNodeStatus ignored -> responder.accept(statusCollector.collectStatus());
+            case Request.DescribeNode ignored ->
+                responder.accept(
+                        Response.Refusal.of(ErrorCode.INVALID_REQUEST, "only the host of a node can describe it"));
             case Request.Initialize initialize -> bootstrap.initialize(initialize.topology(), responder);
             case Request any
             when !isRunning ->

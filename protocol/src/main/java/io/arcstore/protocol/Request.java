@@ -14,7 +14,8 @@ public sealed interface Request
                 Request.GetNodeStatus,
                 Request.Initialize,
                 Request.DeclareNodesLost,
-                ControllerRequest {
+                ControllerRequest,
+                Request.DescribeNode {
     /**
      * One linearizable snapshot of several scans; any voting owner answers with a {@link Response.ReadResult}.
      *
@@ -64,4 +65,10 @@ public sealed interface Request
 
     /** For one minute, lets the arcs of the node recover without {@code nodeIds} and without the controller. */
     record DeclareNodesLost(List<String> nodeIds) implements Request {}
+
+    /**
+     * Asks the process of a node for its {@link Response.NodeDescription}. It announces an {@link Initialize}, so the
+     * node stops trying to join for a while: a node that has joined creates no arcs.
+     */
+    record DescribeNode() implements Request {}
 }

@@ -1,7 +1,9 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
 import io.arcstore.model.TopologyDelta;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,16 @@ public sealed interface Response
                 Response.TopologyResult,
                 Response.NodeStatus,
                 Response.Done,
-                ControllerResponse {
+                ControllerResponse,
+                Response.NodeDescription {
+    /** Returns this response as a {@code type}, or throws a {@link Refusal} as an {@link ArcstoreException}. */
+    default <T extends Response> T requireType(Class<T> type) {
+        if (this instanceof Refusal refusal) {
+            throw new ArcstoreException(refusal.code(), refusal.message());
+        }
+        return type.cast(this);
+    }
+
     /**
      * One result per scan.
      *
@@ -65,4 +76,7 @@ public sealed interface Response
 
     /** Success without a result. */
     record Done() implements Response {}
+
+    /** The configuration of a node. {@code clusterId} is null before it belongs to a cluster. */
+    record NodeDescription(Member member, @Nullable String clusterId) implements Response {}
 }

@@ -26,11 +26,25 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
     private static final int FORMAT_VERSION = 1;
 
     /** One node process. */
-    public record Node(String id, long pid, String address, String dataDirectory, String zone) {}
+    public record Node(String id, long pid, String address, String dataDirectory, String zone) {
+        public void writeFields(JsonWriter writer) {
+            writer.addString("id", id)
+                    .addLong("pid", pid)
+                    .addString("address", address)
+                    .addString("data_directory", dataDirectory)
+                    .addString("zone", zone);
+        }
+    }
 
     public ClusterFile {
         seeds = List.copyOf(seeds);
         nodes = List.copyOf(nodes);
+    }
+
+    /** Replaces the nodes, and makes their addresses the seeds. */
+    public ClusterFile withNodes(List<Node> newNodes) {
+        return new ClusterFile(
+                gateway, gatewayPid, token, newNodes.stream().map(Node::address).toList(), newNodes);
     }
 
     public static boolean exists(Path directory) {
@@ -74,14 +88,7 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
                 .addLong("gateway_pid", gatewayPid)
                 .addString("token", token)
                 .addStrings("seeds", seeds)
-                .addObjects(
-                        "nodes",
-                        nodes,
-                        node -> writer.addString("id", node.id())
-                                .addLong("pid", node.pid())
-                                .addString("address", node.address())
-                                .addString("data_directory", node.dataDirectory())
-                                .addString("zone", node.zone())));
+                .addObjects("nodes", nodes, node -> node.writeFields(writer)));
     }
 
     private static ClusterFile readCluster(JsonReader reader) {

@@ -17,8 +17,9 @@ public sealed interface Hello {
      *
      * @param address the {@code host:port} at which the sender listens
      * @param targetNodeId the node that the sender expects; any other node refuses
+     * @param isBulk whether the connection carries only snapshot chunks, which must not delay other messages
      */
-    record Peer(String token, String nodeId, String address, String targetNodeId) implements Hello {
+    record Peer(String token, String nodeId, String address, String targetNodeId, boolean isBulk) implements Hello {
         @Override
         public String toString() {
             return "Hello.Peer[" + nodeId + " at " + address + " to " + targetNodeId + "]";

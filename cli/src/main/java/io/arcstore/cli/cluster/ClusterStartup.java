@@ -1,0 +1,209 @@
+package io.arcstore.cli.cluster;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.Codec;
+import java.io.IOException;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Creates a cluster on running nodes, and waits until they serve. */
+final class ClusterStartup implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
+    private static final Duration REDUNDANCY_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ArcstoreClient client;
+    private final Runnable processCheck;
+    private final Duration timeout;
+    private String pendingReason = "";
+
+    /** {@code processCheck} runs during every wait, and throws if waiting has become futile. */
+    ClusterStartup(ClientOptions options, Runnable processCheck) {
+        this.client = ArcstoreClient.open(options);
+        this.processCheck = processCheck;
+        this.timeout = Duration.ofSeconds(90L + options.seeds().size());
+    }
+
+    /** Waits until each node has answered with a status that meets {@code condition}. */
+    void awaitNodes(List<String> addresses, Predicate<Response.NodeStatus> condition) {
+        Set<String> pending = new LinkedHashSet<>(addresses);
+        awaitCondition(() -> {
+            fetchStatuses(pending).forEach((address, status) -> {
+                if (condition.test(status)) {
+                    pending.remove(address);
+                } else {
+                    pendingReason = "node " + status.nodeId() + " has not joined the cluster";
+                }
+            });
+            return pending.isEmpty();
+        });
+    }
+
+    /**
+     * Creates the cluster, or completes an interrupted creation, and returns its id. To a node that has lost its disk since,
+     * a repetition gives the state of epoch 1, which is as safe as any other old disk.
+     */
+    String initializeCluster(List<String> addresses, ClusterSettings settings) {
+        List<Response.NodeDescription> nodes =
+                callAll(addresses, new Request.DescribeNode(), Response.NodeDescription.class);
+        List<Member> members = nodes.stream()
+                .map(Response.NodeDescription::member)
+                .sorted(Comparator.comparingInt((Member member) -> member.id().length())
+                        .thenComparing(Member::id))
+                .toList();
+        TopologyDelta draft = InitialPlacement.create("", settings, members);
+        // The id ends with a digest of epoch 1, so that a repetition cannot create different arcs under the same id.
+        String suffix = "-"
+                + UUID.nameUUIDFromBytes(Codec.of(TopologyDelta.class).encode(draft))
+                        .toString()
+                        .substring(24);
+        String clusterId = nodes.stream()
+                .map(Response.NodeDescription::clusterId)
+                .filter(id -> id != null && id.endsWith(suffix))
+                .findFirst()
+                .orElse(UUID.randomUUID().toString().substring(0, 23) + suffix);
+        for (Response.NodeDescription node : nodes) {
+            if (node.clusterId() != null && !node.clusterId().equals(clusterId)) {
+                throw new ArcstoreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "node " + node.member().id() + " already belongs to cluster " + node.clusterId()
+                                + ", which was created with other nodes or settings; new nodes join it with 'arcstore node run --seeds'");
+            }
+        }
+        callAll(
+                addresses,
+                new Request.Initialize(
+                        new TopologyDelta(clusterId, 0, draft.epoch(), draft.cluster(), draft.placements())),
+                Response.Done.class);
+        return clusterId;
+    }
+
+    /** Waits until every arc has a leader, and then for a limited time until every owner votes. */
+    void awaitArcs(List<String> addresses) {
+        awaitCondition(
+                () -> areAllArcs(addresses, replica -> !replica.liveVoters().isEmpty()));
+        if (!Polling.waitUntil(
+                REDUNDANCY_TIMEOUT,
+                () -> areAllArcs(
+                        addresses,
+                        replica ->
+                                replica.liveVoters().containsAll(replica.arc().owners())))) {
+            System.err.println("Some replicas are still catching up; 'arcstore status' shows them.");
+        }
+    }
+
+    void awaitGateway(String url) {
+        awaitCondition(() -> {
+            try {
+                URLConnection connection = URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+                connection.setReadTimeout((int) STATUS_TIMEOUT.toMillis());
+                connection.getInputStream().close();
+                return true;
+            } catch (IOException failure) {
+                pendingReason = "the gateway is not ready: " + failure.getMessage();
+                return false;
+            }
+        });
+    }
+
+    /** Returns the newest topology that one of {@code addresses} supplies at once. */
+    Optional<Topology> findTopology(List<String> addresses) {
+        return callNodes(addresses, new Request.GetTopology(0), Duration.ofSeconds(1)).values().stream()
+                .filter(Response.TopologyResult.class::isInstance)
+                .map(response -> ((Response.TopologyResult) response).delta())
+                .max(Comparator.comparingLong(TopologyDelta::epoch))
+                .map(Topology::create);
+    }
+
+    ControllerResponse addMembers(List<Member> members, boolean isDryRun) {
+        return client.callController(
+                        new ControllerRequest.ChangeMembers(new ControllerRequest.AddNodes(null, members), isDryRun),
+                        CALL_TIMEOUT)
+                .requireType(ControllerResponse.class);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private void awaitCondition(BooleanSupplier condition) {
+        boolean isMet = Polling.waitUntil(timeout, () -> {
+            processCheck.run();
+            return condition.getAsBoolean();
+        });
+        if (!isMet) {
+            throw new ArcstoreException(
+                    ErrorCode.UNAVAILABLE, "timed out after " + timeout.toSeconds() + " s: " + pendingReason);
+        }
+    }
+
+    /** Returns whether each arc on the nodes has a replica that meets {@code condition}. */
+    private boolean areAllArcs(List<String> addresses, Predicate<ReplicaStatus> condition) {
+        Map<String, Response.NodeStatus> statuses = fetchStatuses(addresses);
+        if (statuses.size() < addresses.size()) {
+            return false;
+        }
+        Map<Long, Boolean> isMetByArc = statuses.values().stream()
+                .flatMap(status -> status.replicas().stream())
+                .collect(Collectors.toMap(replica -> replica.arc().id(), condition::test, Boolean::logicalOr));
+        int pendingCount = Collections.frequency(isMetByArc.values(), false);
+        pendingReason = pendingCount + " arcs have no leader; 'arcstore status' shows the nodes that they wait for";
+        return pendingCount == 0;
+    }
+
+    private Map<String, Response.NodeStatus> fetchStatuses(Collection<String> addresses) {
+        Map<String, Response.NodeStatus> statuses = new LinkedHashMap<>();
+        callNodes(addresses, new Request.GetNodeStatus(), STATUS_TIMEOUT).forEach((address, response) -> {
+            if (response instanceof Response.Refusal refusal) {
+                pendingReason = "node " + address + ": " + refusal.message();
+            } else {
+                statuses.put(address, response.requireType(Response.NodeStatus.class));
+            }
+        });
+        return statuses;
+    }
+
+    private <T extends Response> List<T> callAll(List<String> addresses, Request request, Class<T> responseType) {
+        return callNodes(addresses, request, CALL_TIMEOUT).values().stream()
+                .map(response -> response.requireType(responseType))
+                .toList();
+    }
+
+    private Map<String, Response> callNodes(Collection<String> addresses, Request request, Duration callTimeout) {
+        Map<String, CompletableFuture<Response>> calls = new LinkedHashMap<>();
+        addresses.forEach(address -> calls.put(address, client.callNodeAsync(address, request, callTimeout)));
+        Map<String, Response> responses = new LinkedHashMap<>();
+        calls.forEach((address, call) -> responses.put(address, call.join()));
+        return responses;
+    }
+}

@@ -1,0 +1,224 @@
+package io.arcstore.cli.cluster;
+
+import io.arcstore.client.ClientOptions;
+import io.arcstore.client.options.ClusterFile;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
+import io.arcstore.model.planner.MemberValidator;
+import io.arcstore.protocol.ControllerResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operations on a cluster whose processes all run on this machine. */
+final class LocalCluster {
+    private static final int TOKEN_BYTES = 32;
+    private static final int TOPOLOGY_SOURCE_COUNT = 3;
+
+    private final ClusterDirectory directory;
+    private final LocalProcesses processes;
+
+    LocalCluster(Path path) throws IOException {
+        directory = new ClusterDirectory(path);
+        processes = new LocalProcesses(directory);
+    }
+
+    ClusterFile createCluster(
+            int nodeCount, int basePort, int zoneCount, CreationOptions creation, @Nullable String memory)
+            throws IOException {
+        List<ClusterFile.Node> nodes = IntStream.range(0, nodeCount)
+                .mapToObj(index -> directory.describeNode(index + 1, basePort, "z" + (index % zoneCount + 1)))
+                .toList();
+        MemberValidator.validateMembers(creation.toSettings(nodeCount), toMembers(nodes, 1));
+        byte[] token = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(token);
+        directory.createFile(new ClusterFile(
+                "http://" + ClusterDirectory.HOST + ":" + basePort,
+                0,
+                HexFormat.of().formatHex(token),
+                getAddresses(nodes),
+                nodes));
+        return startProcesses(creation, memory, true);
+    }
+
+    /** {@code creation} applies only if the creation of the cluster was interrupted. */
+    ClusterFile restartCluster(CreationOptions creation, @Nullable String memory) throws IOException {
+        forgetNodes(fetchRemovedNodeIds());
+        return startProcesses(creation, memory, false);
+    }
+
+    ClusterFile startNode(String nodeId) throws IOException {
+        if (fetchRemovedNodeIds().contains(nodeId)) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "node " + nodeId
+                            + " was removed from the cluster and cannot join again; 'arcstore cluster add' starts a new node");
+        }
+        Predicate<ClusterFile.Node> isSelected = node -> node.id().equals(nodeId);
+        List<String> addresses = getAddresses(
+                directory.loadFile().nodes().stream().filter(isSelected).toList());
+        if (addresses.isEmpty()) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST, "unknown node " + nodeId + " in " + directory.getPath());
+        }
+        ClusterFile file = directory.updateFile(current -> processes.launchNodes(current, isSelected, true));
+        try (ClusterStartup startup = openStartup()) {
+            startup.awaitNodes(addresses, _ -> true);
+        }
+        return file;
+    }
+
+    /** Adds the nodes in one epoch, after all of them have started. */
+    List<ClusterFile.Node> addNodes(int nodeCount, @Nullable String zone, double weight) throws IOException {
+        var _ = previewAddition(nodeCount, zone, weight);
+        List<ClusterFile.Node> added = new ArrayList<>();
+        try (ClusterStartup startup = openStartup()) {
+            List<String> removedIds = fetchRemovedNodeIds();
+            List<ClusterFile.Node> nodes = directory
+                    .updateFile(file -> {
+                        added.addAll(describeNewNodes(file, removedIds, nodeCount, zone));
+                        return processes.launchNodes(
+                                file.withNodes(Stream.concat(file.nodes().stream(), added.stream())
+                                        .toList()),
+                                added::contains,
+                                false);
+                    })
+                    .nodes();
+            try {
+                startup.awaitNodes(getAddresses(added), _ -> true);
+            } catch (ArcstoreException failure) {
+                processes.stopLaunched();
+                forgetNodes(added.stream().map(ClusterFile.Node::id).toList());
+                throw failure;
+            }
+            startup.addMembers(toMembers(added, weight), false);
+            startup.awaitNodes(getAddresses(added), status -> status.epoch() > 0);
+            return nodes.subList(nodes.size() - nodeCount, nodes.size());
+        }
+    }
+
+    ControllerResponse.PlanPreview previewAddition(int nodeCount, @Nullable String zone, double weight)
+            throws IOException {
+        List<ClusterFile.Node> nodes = describeNewNodes(directory.loadFile(), fetchRemovedNodeIds(), nodeCount, zone);
+        try (ClusterStartup startup = openStartup()) {
+            return startup.addMembers(toMembers(nodes, weight), true).requireType(ControllerResponse.PlanPreview.class);
+        }
+    }
+
+    /** Returns the number of processes that were running. */
+    int stopCluster() throws IOException {
+        List<String> removedIds = fetchRemovedNodeIds();
+        int processCount = processes.stopAll(directory.loadFile());
+        forgetNodes(removedIds);
+        return processCount;
+    }
+
+    private ClusterFile startProcesses(CreationOptions creation, @Nullable String memory, boolean isNew)
+            throws IOException {
+        if (memory != null) {
+            Files.writeString(directory.getMemoryFile(), memory);
+        }
+        boolean isCreated = !Files.exists(directory.getCreationMarker());
+        ClusterFile file = directory.updateFile(
+                current -> processes.launchGateway(processes.launchNodes(current, _ -> true, isCreated)));
+        try (ClusterStartup startup = openStartup()) {
+            try {
+                startup.awaitNodes(file.seeds(), status -> !isCreated || status.epoch() > 0);
+                startup.awaitGateway(file.gateway() + "/health");
+            } catch (ArcstoreException failure) {
+                if (isNew) {
+                    processes.stopLaunched();
+                    Files.delete(directory.getPath().resolve(ClusterFile.FILE_NAME));
+                }
+                throw failure;
+            }
+            if (!isCreated) {
+                startup.initializeCluster(
+                        file.seeds(), creation.toSettings(file.nodes().size()));
+                Files.deleteIfExists(directory.getCreationMarker());
+            }
+            startup.awaitArcs(file.seeds());
+            startup.awaitGateway(file.gateway() + "/ready");
+        }
+        return file;
+    }
+
+    private List<ClusterFile.Node> describeNewNodes(
+            ClusterFile file, List<String> removedIds, int nodeCount, @Nullable String zone) {
+        Set<String> usedIds = new HashSet<>(removedIds);
+        Map<String, Integer> zoneSizes = new TreeMap<>();
+        for (ClusterFile.Node node : file.nodes()) {
+            if (usedIds.add(node.id())) {
+                zoneSizes.merge(node.zone(), 1, Integer::sum);
+            }
+        }
+        List<ClusterFile.Node> nodes = new ArrayList<>();
+        for (int number = 1; nodes.size() < nodeCount; number++) {
+            String nodeZone = zone != null
+                    ? zone
+                    : Collections.min(zoneSizes.entrySet(), Map.Entry.comparingByValue())
+                            .getKey();
+            ClusterFile.Node node =
+                    directory.describeNode(number, URI.create(file.gateway()).getPort(), nodeZone);
+            if (!usedIds.contains(node.id())) {
+                nodes.add(node);
+                zoneSizes.merge(nodeZone, 1, Integer::sum);
+            }
+        }
+        return nodes;
+    }
+
+    /** Asks a few running nodes, and returns an empty list if none answers. */
+    private List<String> fetchRemovedNodeIds() throws IOException {
+        List<ClusterFile.Node> running = directory.loadFile().nodes().stream()
+                .filter(node -> processes.findNode(node).isPresent())
+                .limit(TOPOLOGY_SOURCE_COUNT)
+                .toList();
+        if (running.isEmpty()) {
+            return List.of();
+        }
+        try (ClusterStartup startup = openStartup()) {
+            return startup.findTopology(getAddresses(running))
+                    .map(topology -> topology.getCluster().removedNodeIds())
+                    .orElse(List.of());
+        }
+    }
+
+    /** Drops those of {@code nodeIds} that are not running from {@code cluster.json}. */
+    private void forgetNodes(List<String> nodeIds) throws IOException {
+        directory.updateFile(file -> file.withNodes(file.nodes().stream()
+                .filter(node ->
+                        !nodeIds.contains(node.id()) || processes.findNode(node).isPresent())
+                .toList()));
+    }
+
+    private ClusterStartup openStartup() throws IOException {
+        ClusterFile file = directory.loadFile();
+        return new ClusterStartup(ClientOptions.of(file.seeds(), file.token()), processes::checkLaunched);
+    }
+
+    private static List<String> getAddresses(List<ClusterFile.Node> nodes) {
+        return nodes.stream().map(ClusterFile.Node::address).toList();
+    }
+
+    private static List<Member> toMembers(List<ClusterFile.Node> nodes, double weight) {
+        return nodes.stream()
+                .map(node -> new Member(node.id(), node.address(), node.zone(), ClusterDirectory.HOST, weight, false))
+                .toList();
+    }
+}

@@ -1,0 +1,129 @@
+package io.arcstore.cli.cluster;
+
+import io.arcstore.client.Addresses;
+import io.arcstore.client.options.TokenOptions;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
+import io.arcstore.server.NodeConfiguration;
+import io.arcstore.server.NodeRunner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "run",
+        description = "Run one storage node in the foreground. On SIGTERM it hands over its leaderships and stops.",
+        mixinStandardHelpOptions = true,
+        sortOptions = false)
+final class NodeRunCommand implements Callable<Integer> {
+    private static final long STOP_TIMEOUT_SECONDS = 20;
+
+    @Option(
+            names = "--id",
+            required = true,
+            paramLabel = "ID",
+            description = "The name of the node, unique in its cluster.")
+    private String nodeId = "";
+
+    @Option(
+            names = "--data-directory",
+            required = true,
+            paramLabel = "D",
+            description = "Where the node stores its data.")
+    private Path dataDirectory = Path.of("");
+
+    @Option(
+            names = "--address",
+            paramLabel = "HOST:PORT",
+            description = "Where clients and peers reach the node. Default: ${DEFAULT-VALUE}.")
+    private String address = "127.0.0.1:7401";
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "The address to bind. Default: --address.")
+    private @Nullable String listenAddress;
+
+    @Option(
+            names = "--seeds",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Some nodes of the cluster to join.")
+    private List<String> seeds = new ArrayList<>();
+
+    @Option(
+            names = "--zone",
+            paramLabel = "Z",
+            description = "Replicas of an arc avoid sharing a zone. Default: ${DEFAULT-VALUE}.")
+    private String zone = "z1";
+
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            description = "Replicas of an arc avoid sharing a machine. Default: the host of --address.")
+    private @Nullable String machine;
+
+    @Option(
+            names = "--weight",
+            paramLabel = "W",
+            description = "The relative share of the data when the node joins. Default: ${DEFAULT-VALUE}.")
+    private double weight = 1;
+
+    /** The launcher turns it into the heap size, from which the node derives its budgets. */
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            converter = MemorySize.class,
+            description = "Heap and native memory together, such as 8g. Default: half of the machine.")
+    @SuppressWarnings("UnusedVariable")
+    private @Nullable String memory;
+
+    @Mixin
+    private final TokenOptions tokenOptions = new TokenOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        NodeRunner runner = new NodeRunner(createConfiguration());
+        CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            runner.requestStop();
+            // Without halt, the exit code after a signal is 128 plus its number.
+            Runtime.getRuntime()
+                    .halt(exitCode.completeOnTimeout(ExitCode.SOFTWARE, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                            .join());
+        }));
+        try {
+            runner.runNode();
+            exitCode.complete(ExitCode.OK);
+        } finally {
+            exitCode.complete(ExitCode.SOFTWARE);
+        }
+        return ExitCode.OK;
+    }
+
+    private NodeConfiguration createConfiguration() throws IOException {
+        String token = tokenOptions
+                .findToken()
+                .orElseThrow(() -> new ArcstoreException(
+                        ErrorCode.UNAUTHENTICATED,
+                        "a node needs the root token of its cluster; set " + TokenOptions.ENVIRONMENT_VARIABLE
+                                + " or pass --token-file"));
+        String host = Addresses.parseAddress(address).getHostString();
+        Member member = new Member(nodeId, address, zone, Objects.requireNonNullElse(machine, host), weight, false);
+        return new NodeConfiguration(
+                member,
+                Addresses.resolveAddress(Objects.requireNonNullElse(listenAddress, address)),
+                dataDirectory,
+                seeds,
+                token,
+                Runtime.getRuntime().maxMemory());
+    }
+}

@@ -1,0 +1,27 @@
+package io.arcstore.server;
+
+import io.arcstore.model.Member;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The settings of one node process.
+ *
+ * @param member how the node appears in the topology
+ * @param seeds addresses through which the node joins a cluster; may be empty
+ * @param heapBytes the heap that the node may use; its stores take half as much native memory
+ */
+public record NodeConfiguration(
+        Member member,
+        InetSocketAddress listenAddress,
+        Path dataDirectory,
+        List<String> seeds,
+        String token,
+        long heapBytes) {
+    /** Omits the token. */
+    @Override
+    public String toString() {
+        return "NodeConfiguration[" + member + " in " + dataDirectory + "]";
+    }
+}

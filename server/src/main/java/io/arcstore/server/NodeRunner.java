@@ -1,0 +1,62 @@
+package io.arcstore.server;
+
+import io.arcstore.storage.CorruptDataException;
+import io.arcstore.storage.DataDirectory;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a node until it is stopped or fails. Corrupt data is quarantined once, and the node then restarts empty. */
+public final class NodeRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeRunner.class);
+
+    private final NodeConfiguration configuration;
+    private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
+
+    public NodeRunner(NodeConfiguration configuration) {
+        this.configuration = configuration;
+    }
+
+    /** Returns after {@link #requestStop}, or throws the reason why the node cannot continue. */
+    public void runNode() throws IOException {
+        try (DataDirectory directory = DataDirectory.open(
+                configuration.dataDirectory(), configuration.member().id())) {
+            try {
+                runServer(directory);
+            } catch (CorruptDataException | CompletionException failure) {
+                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                if (!(cause instanceof CorruptDataException)) {
+                    throw failure;
+                }
+                LOGGER.error(
+                        "Corrupt data: {}. The stores were moved to {}, and the node restarts empty to be rebuilt by its peers."
+                                + " Check the disk. Delete that directory only after 'arcstore status' shows no backlog.",
+                        cause.getMessage(),
+                        directory.quarantine());
+                runServer(directory);
+            }
+        }
+        LOGGER.info("Node {} has stopped", configuration.member().id());
+    }
+
+    /** Makes the node hand over its leaderships and close its stores. Any thread may call it. */
+    public void requestStop() {
+        stopRequest.complete(true);
+    }
+
+    private void runServer(DataDirectory directory) throws IOException {
+        try (NodeServer server = new NodeServer(configuration)) {
+            server.start(directory);
+            LOGGER.info(
+                    "Node {} serves {} at {} with {} MiB of heap",
+                    directory.getNodeId(),
+                    directory.getPath(),
+                    configuration.member().address(),
+                    configuration.heapBytes() >> 20);
+            var _ = stopRequest.thenRun(server::requestStop);
+            server.awaitTermination();
+        }
+    }
+}

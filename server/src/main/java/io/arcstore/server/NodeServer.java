@@ -1,0 +1,99 @@
+package io.arcstore.server;
+
+import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
+import io.arcstore.node.Node;
+import io.arcstore.node.NodeOptions;
+import io.arcstore.node.NodePorts;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.server.net.Authenticator;
+import io.arcstore.server.net.NodeLoop;
+import io.arcstore.server.net.NodeNetwork;
+import io.arcstore.storage.DataDirectory;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One start of a node: it connects a {@link Node} to its stores, its sockets and its event loop. */
+final class NodeServer implements AutoCloseable {
+    private final NodeConfiguration configuration;
+    private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+    private final NodeLoop loop = new NodeLoop(termination::completeExceptionally);
+    private final NodeNetwork network;
+    private final ClusterJoiner joiner;
+    private @Nullable Node node;
+
+    NodeServer(NodeConfiguration configuration) {
+        this.configuration = configuration;
+        Member member = configuration.member();
+        Authenticator authenticator = new Authenticator(member.id(), member.address(), configuration.token());
+        network =
+                new NodeNetwork(member.id(), loop, authenticator, configuration.heapBytes() / 16, this::handleRequest);
+        joiner = new ClusterJoiner(configuration, loop, network::getAnnouncedAddresses);
+    }
+
+    /** Recovers from {@code directory} and starts listening. A failure of the node is a {@link CompletionException}. */
+    void start(DataDirectory directory) throws IOException {
+        DataDirectory.Stores stores = directory.openStores(configuration.heapBytes() / 2, loop, loop::reportFailure);
+        NodePorts ports = new NodePorts(
+                loop,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                network.getTransport(),
+                stores.log(),
+                stores.documents());
+        CompletableFuture<Node> recovery = new CompletableFuture<>();
+        loop.execute(() -> recovery.complete(recoverNode(ports)));
+        CompletableFuture.anyOf(termination, recovery).join();
+        network.listen(configuration.listenAddress());
+        loop.execute(() -> joiner.start(getNode()));
+    }
+
+    /** Hands over the leaderships, which ends {@link #awaitTermination}. Any thread may call it. */
+    void requestStop() {
+        loop.execute(() -> getNode().prepareToStop(() -> termination.complete(true)));
+    }
+
+    /** Returns after {@link #requestStop}, or throws the failure of the node as a {@link CompletionException}. */
+    void awaitTermination() {
+        termination.join();
+    }
+
+    @Override
+    public void close() {
+        joiner.close();
+        loop.close();
+    }
+
+    private Node recoverNode(NodePorts ports) {
+        node = new Node(configuration.member().id(), NodeOptions.createDefault(configuration.heapBytes()), ports);
+        network.attachNode(node);
+        node.start();
+        Topology topology = node.getTopology();
+        if (topology != null) {
+            joiner.checkIdentity(topology);
+        }
+        return node;
+    }
+
+    private Node getNode() {
+        return Objects.requireNonNull(node);
+    }
+
+    private void handleRequest(Request request, Consumer<Response> responder) {
+        if (request instanceof Request.GetNodeStatus) {
+            getNode().onRequest(request, response -> responder.accept(ProcessCounters.appendTo(response)));
+        } else if (request instanceof Request.DescribeNode) {
+            joiner.suspendJoining();
+            Topology topology = getNode().getTopology();
+            responder.accept(new Response.NodeDescription(
+                    configuration.member(), topology == null ? null : topology.getClusterId()));
+        } else {
+            getNode().onRequest(request, responder);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package io.arcstore.server.net;
+
+import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.MalformedMessageException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One socket: it splits the input into frames for its {@link Session}, and batches the output of a loop iteration. Output
+ * may be added before the socket is connected. Timeouts count ticks, so a pause of this process closes nothing.
+ */
+final class Connection extends ByteToMessageDecoder {
+    static final int LARGE_FRAME_BYTES = 64 << 10;
+    static final int FRAME_PREFIX_BYTES = 16;
+    static final int HANDSHAKE_TIMEOUT_TICKS = 5;
+    /** How long a large frame may take to arrive, and how long one output buffer may take to leave. */
+    static final int TRANSFER_TIMEOUT_TICKS = 30;
+    /** A buffer is queued when half full, so that a frame of up to half this size never makes it grow. */
+    private static final int OUTPUT_BUFFER_BYTES = 32 << 10;
+
+    private final ConnectionSet connections;
+    private final NodeLoop loop;
+    private final Queue<ByteBuf> fullBuffers = new ArrayDeque<>();
+    private Session session;
+    private ByteBudget outputBudget;
+    private @Nullable SocketChannel channel;
+    private @Nullable ByteBuf openBuffer;
+    private long unsentBytes;
+    private int bytesToSkip;
+    private int handshakeTicks;
+    private int inputTicks;
+    private int outputTicks;
+    private boolean isEstablished;
+    private boolean isReceivingLargeFrame;
+    private boolean isFlushRequested;
+    private boolean isInputDiscarded;
+    private boolean isClosed;
+
+    Connection(ConnectionSet connections, ByteBudget outputBudget, Session session) {
+        this.connections = connections;
+        this.loop = connections.getLoop();
+        this.outputBudget = outputBudget;
+        this.session = session;
+        connections.add(this);
+    }
+
+    /** Ends the handshake. Unsent output moves to {@code newBudget}. */
+    void establish(Session newSession, ByteBudget newBudget) {
+        outputBudget.addBytes(-unsentBytes);
+        newBudget.addBytes(unsentBytes);
+        outputBudget = newBudget;
+        session = newSession;
+        isEstablished = true;
+    }
+
+    boolean isEstablished() {
+        return isEstablished;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Returns the memory held by output that the kernel has not taken. */
+    long getUnsentBytes() {
+        return unsentBytes;
+    }
+
+    /** Lets {@code frameWriter} append whole frames, which are sent at the end of this iteration. */
+    void send(Consumer<ByteBuf> frameWriter) {
+        if (isClosed) {
+            return;
+        }
+        ByteBuf buffer = openBuffer;
+        if (buffer == null) {
+            buffer = ByteBufAllocator.DEFAULT.directBuffer(OUTPUT_BUFFER_BYTES);
+            openBuffer = buffer;
+        }
+        frameWriter.accept(buffer);
+        if (buffer.writerIndex() >= OUTPUT_BUFFER_BYTES / 2) {
+            queueOpenBuffer();
+        }
+        if (!isFlushRequested) {
+            isFlushRequested = true;
+            loop.requestFlush(this);
+        }
+    }
+
+    void flush() {
+        isFlushRequested = false;
+        if (isClosed || channel == null) {
+            return;
+        }
+        queueOpenBuffer();
+        while (!fullBuffers.isEmpty()) {
+            ByteBuf buffer = fullBuffers.remove();
+            int capacity = buffer.capacity();
+            var _ = channel.write(buffer).addListener(_ -> {
+                outputTicks = 0;
+                addUnsentBytes(-capacity);
+            });
+        }
+        channel.flush();
+    }
+
+    void setReading(boolean isReading) {
+        if (channel != null && channel.config().isAutoRead() != isReading) {
+            channel.config().setAutoRead(isReading);
+        }
+    }
+
+    /** Sends the output and the end of the stream. Closing with unread input would reset it and lose that output. */
+    void finishOutput() {
+        isInputDiscarded = true;
+        flush();
+        if (channel != null) {
+            var _ = channel.shutdownOutput();
+        }
+    }
+
+    void closeWithWarning(String reason) {
+        if (!isClosed) {
+            logWarning(reason);
+            close();
+        }
+    }
+
+    void logWarning(String reason) {
+        connections.logWarning("connection with " + (channel == null ? null : channel.remoteAddress()) + ": " + reason);
+    }
+
+    void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        connections.remove(this);
+        queueOpenBuffer();
+        while (!fullBuffers.isEmpty()) {
+            ByteBuf buffer = fullBuffers.remove();
+            addUnsentBytes(-buffer.capacity());
+            buffer.release();
+        }
+        if (channel != null) {
+            var _ = channel.close();
+        }
+        session.onClosed();
+    }
+
+    void checkTimeouts() {
+        if (!isEstablished && ++handshakeTicks > HANDSHAKE_TIMEOUT_TICKS) {
+            closeWithWarning("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
+        } else if (isReceivingLargeFrame && ++inputTicks > TRANSFER_TIMEOUT_TICKS) {
+            closeWithWarning("a frame was incomplete for " + TRANSFER_TIMEOUT_TICKS + " s");
+        } else if (unsentBytes > 0 && ++outputTicks > TRANSFER_TIMEOUT_TICKS) {
+            closeWithWarning(unsentBytes + " bytes of output were not read for " + TRANSFER_TIMEOUT_TICKS + " s");
+        }
+    }
+
+    private void queueOpenBuffer() {
+        ByteBuf buffer = openBuffer;
+        if (buffer != null) {
+            openBuffer = null;
+            fullBuffers.add(buffer);
+            addUnsentBytes(buffer.capacity());
+        }
+    }
+
+    private void addUnsentBytes(long delta) {
+        unsentBytes += delta;
+        outputBudget.addBytes(delta);
+        session.onUnsentBytesChanged();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        channel = (SocketChannel) context.channel();
+        if (isClosed) {
+            var _ = channel.close();
+        }
+        flush();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close();
+    }
+
+    /** Unlike the inherited method, this one does not read on while reading is switched off. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        discardSomeReadBytes();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            close();
+        } else {
+            closeWithWarning(cause.toString());
+        }
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        if (isClosed || isInputDiscarded) {
+            input.skipBytes(input.readableBytes());
+        } else if (bytesToSkip > 0) {
+            int count = Math.min(bytesToSkip, input.readableBytes());
+            input.skipBytes(count);
+            bytesToSkip -= count;
+        } else if (input.readableBytes() >= Frames.LENGTH_BYTES) {
+            try {
+                readFrame(input);
+            } catch (MalformedMessageException e) {
+                closeWithWarning("malformed frame: " + e.getMessage());
+            }
+        }
+    }
+
+    private void readFrame(ByteBuf input) {
+        long length = input.getUnsignedInt(input.readerIndex());
+        if (length > session.getMaxFrameBytes()) {
+            throw new MalformedMessageException("length is " + length + "; the limit is " + session.getMaxFrameBytes());
+        }
+        int bodyLength = (int) length;
+        int availableBytes = input.readableBytes() - Frames.LENGTH_BYTES;
+        if (bodyLength > LARGE_FRAME_BYTES && !isReceivingLargeFrame && availableBytes >= FRAME_PREFIX_BYTES) {
+            ByteBuf prefix = input.slice(input.readerIndex() + Frames.LENGTH_BYTES, FRAME_PREFIX_BYTES);
+            if (!session.admitLargeFrame(bodyLength, prefix)) {
+                input.skipBytes(Frames.LENGTH_BYTES);
+                bytesToSkip = bodyLength;
+                return;
+            }
+            isReceivingLargeFrame = true;
+            inputTicks = 0;
+        }
+        if (availableBytes >= bodyLength) {
+            isReceivingLargeFrame = false;
+            session.onFrame(input.skipBytes(Frames.LENGTH_BYTES).readSlice(bodyLength));
+        }
+    }
+}

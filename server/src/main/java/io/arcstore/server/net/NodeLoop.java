@@ -1,0 +1,127 @@
+package io.arcstore.server.net;
+
+import io.arcstore.protocol.Scheduler;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The one thread that runs a node and all of its sockets. An iteration reads the ready sockets, runs the deferred tasks,
+ * then flushes each connection that has output, once. After the first failure it runs no further task.
+ */
+public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
+    /** Tasks that keep deferring further tasks yield to the sockets after this many rounds. */
+    private static final int MAX_DEFERRED_ROUNDS = 8;
+
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("arcstore-node", true), EpollIoHandler.newFactory());
+    private final EventLoop eventLoop = group.next();
+    private final Consumer<Throwable> onFailure;
+    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+    private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
+    private final Runnable iterationEnd = this::finishIteration;
+    private boolean isIterationEndQueued;
+    private volatile boolean isStopped;
+
+    /** {@code onFailure} receives each exception of a task, and each one passed to {@link #reportFailure}. */
+    public NodeLoop(Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public void defer(Runnable task) {
+        deferredTasks.add(task);
+        queueIterationEnd();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        var _ = eventLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Runs {@code task} on the loop, unless the loop has stopped. Any thread may call it. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            eventLoop.execute(() -> runGuarded(task));
+        } catch (RejectedExecutionException e) {
+            if (!isStopped) {
+                throw e;
+            }
+        }
+    }
+
+    /** Stops the node for good. Any thread may call it. */
+    public void reportFailure(Throwable failure) {
+        isStopped = true;
+        onFailure.accept(failure);
+    }
+
+    /** Closes every socket and waits for the thread to end. */
+    @Override
+    public void close() {
+        isStopped = true;
+        var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    /** Runs code of the node. Netty would log its exception and carry on with a broken invariant. */
+    void runGuarded(Runnable task) {
+        if (!isStopped) {
+            try {
+                task.run();
+            } catch (Throwable failure) {
+                reportFailure(failure);
+            }
+        }
+    }
+
+    void requestFlush(Connection connection) {
+        unflushedConnections.add(connection);
+        queueIterationEnd();
+    }
+
+    private void queueIterationEnd() {
+        if (!isIterationEndQueued && !isStopped) {
+            isIterationEndQueued = true;
+            eventLoop.execute(iterationEnd);
+        }
+    }
+
+    private void finishIteration() {
+        for (int round = 0; round < MAX_DEFERRED_ROUNDS; round++) {
+            for (int count = deferredTasks.size(); count > 0; count--) {
+                runGuarded(deferredTasks.remove());
+            }
+        }
+        while (!isStopped && !unflushedConnections.isEmpty()) {
+            unflushedConnections.remove().flush();
+        }
+        isIterationEndQueued = !deferredTasks.isEmpty();
+        if (isIterationEndQueued) {
+            // Netty polls the sockets before it looks at its timers again.
+            schedule(0, iterationEnd);
+        }
+    }
+}

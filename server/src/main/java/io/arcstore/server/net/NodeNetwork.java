@@ -1,0 +1,153 @@
+package io.arcstore.server.net;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.node.NodeEndpoint;
+import io.arcstore.node.port.Transport;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.Hello;
+import io.arcstore.protocol.wire.HelloReply;
+import io.arcstore.protocol.wire.MalformedMessageException;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The sockets of a node: one port for clients and peers, and the connections that the node opens. */
+public final class NodeNetwork {
+    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Each budget admits at least one frame of the largest size. */
+    private static final long MIN_BUDGET_BYTES = 32 << 20;
+
+    private final NodeLoop loop;
+    private final Authenticator authenticator;
+    private final ConnectionSet connections;
+    private final PeerTransport transport;
+    private final ClientSession.Shared clients;
+    private @Nullable NodeEndpoint node;
+
+    /** {@code budgetBytes} bounds each of: unanswered requests, unsent responses and unsent peer frames. */
+    public NodeNetwork(
+            String nodeId,
+            NodeLoop loop,
+            Authenticator authenticator,
+            long budgetBytes,
+            BiConsumer<Request, Consumer<Response>> requestHandler) {
+        long limitBytes = Math.max(budgetBytes, MIN_BUDGET_BYTES);
+        this.loop = loop;
+        this.authenticator = authenticator;
+        connections = new ConnectionSet(loop);
+        transport = new PeerTransport(nodeId, connections, authenticator, new ByteBudget(limitBytes), this::getNode);
+        clients = new ClientSession.Shared(
+                loop, new RequestBudget(limitBytes), new ByteBudget(limitBytes), requestHandler);
+    }
+
+    public Transport getTransport() {
+        return transport;
+    }
+
+    /** Returns the addresses of the peers that have connected. Any thread may call it. */
+    public List<String> getAnnouncedAddresses() {
+        return transport.getAnnouncedAddresses();
+    }
+
+    /** Directs all input to {@code endpoint}. It is called on the loop, before the node sends anything. */
+    public void attachNode(NodeEndpoint endpoint) {
+        node = endpoint;
+        runTick();
+    }
+
+    /** Starts accepting connections, and returns the bound address. It blocks, so it is not called on the loop. */
+    public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loop.getEventLoop())
+                .channel(EpollServerSocketChannel.class)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (connections.isFull()) {
+                            connections.logWarning("too many connections; refused " + channel.remoteAddress());
+                            var _ = channel.close();
+                        } else {
+                            channel.pipeline().addLast(new HelloSession(channel).connection);
+                        }
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + NetUtil.toSocketAddressString(address) + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        return (InetSocketAddress) bound.channel().localAddress();
+    }
+
+    private NodeEndpoint getNode() {
+        return Objects.requireNonNull(node);
+    }
+
+    private void runTick() {
+        connections.onTick();
+        clients.requestBudget().onTick();
+        loop.schedule(TICK_NANOS, this::runTick);
+    }
+
+    /** Waits for the {@link Hello} of an accepted connection. */
+    private final class HelloSession implements Session {
+        private final Channel channel;
+        private final Connection connection = new Connection(connections, clients.outputBudget(), this);
+
+        HelloSession(Channel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public int getMaxFrameBytes() {
+            return Frames.MAX_HELLO_BYTES;
+        }
+
+        @Override
+        public void onFrame(ByteBuf body) {
+            Hello hello;
+            try {
+                hello = Frames.readHello(body);
+            } catch (MalformedMessageException e) {
+                sendReply(new HelloReply.Refused(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage())));
+                return;
+            }
+            HelloReply reply = authenticator.authenticate(hello);
+            sendReply(reply);
+            if (reply instanceof HelloReply.Accepted) {
+                switch (hello) {
+                    case Hello.Client _ ->
+                        connection.establish(new ClientSession(connection, clients), clients.outputBudget());
+                    case Hello.Peer peer -> transport.acceptInbound(peer, connection, channel);
+                }
+            }
+        }
+
+        private void sendReply(HelloReply reply) {
+            connection.send(output -> Frames.writeFrame(Frames.HELLO_REPLY, reply, output));
+            if (reply instanceof HelloReply.Refused refused) {
+                connection.logWarning("refused: " + refused.message());
+                connection.finishOutput();
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.arcstore.server.net;
+
+import io.arcstore.client.Addresses;
+import io.arcstore.node.NodeEndpoint;
+import io.arcstore.node.port.Transport;
+import io.arcstore.protocol.PeerFrame;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.Hello;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Transport} over TCP. Snapshot chunks have a connection of their own, so probes never queue behind them. */
+final class PeerTransport implements Transport {
+    /** Shorter than the first retransmission of a SYN, so that a new attempt follows the end of a partition soon. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 900;
+    /** The kernel resets a connection whose data stays unacknowledged this long, instead of backing off for minutes. */
+    private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 1500;
+
+    private final String nodeId;
+    private final NodeLoop loop;
+    private final ConnectionSet connections;
+    private final Authenticator authenticator;
+    private final ByteBudget outputBudget;
+    private final Supplier<NodeEndpoint> node;
+    private final Map<String, String> memberAddresses = new HashMap<>();
+    private final Map<String, String> announcedAddresses = new ConcurrentHashMap<>();
+    private final Map<String, PeerLink> links = new HashMap<>();
+    private final Map<String, PeerLink> bulkLinks = new HashMap<>();
+
+    PeerTransport(
+            String nodeId,
+            ConnectionSet connections,
+            Authenticator authenticator,
+            ByteBudget outputBudget,
+            Supplier<NodeEndpoint> node) {
+        this.nodeId = nodeId;
+        this.loop = connections.getLoop();
+        this.connections = connections;
+        this.authenticator = authenticator;
+        this.outputBudget = outputBudget;
+        this.node = node;
+    }
+
+    @Override
+    public void setAddress(String peerId, String address) {
+        String previous = memberAddresses.put(peerId, address);
+        if (previous != null && !previous.equals(address)) {
+            loop.defer(() -> {
+                getLink(peerId, false).closeOutbound();
+                getLink(peerId, true).closeOutbound();
+            });
+        }
+    }
+
+    @Override
+    public void send(String peerId, PeerFrame frame) {
+        if (!hasSnapshotChunk(frame)) {
+            getLink(peerId, false).send(frame);
+            return;
+        }
+        List<PeerMessage> chunks = new ArrayList<>();
+        List<PeerMessage> others = new ArrayList<>();
+        for (PeerMessage message : frame.messages()) {
+            (message instanceof PeerMessage.SnapshotChunk ? chunks : others).add(message);
+        }
+        if (!others.isEmpty()) {
+            getLink(peerId, false).send(replaceMessages(frame, others));
+        }
+        getLink(peerId, true).send(replaceMessages(frame, chunks));
+    }
+
+    void acceptInbound(Hello.Peer hello, Connection connection, Channel channel) {
+        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+        announcedAddresses.put(hello.nodeId(), hello.address());
+        getLink(hello.nodeId(), hello.isBulk()).acceptInbound(connection);
+    }
+
+    /** Returns a connection that takes output at once, or null if the peer has no address. It never closes reentrantly. */
+    @Nullable
+    Connection dial(String peerId, boolean isBulk, Session session) {
+        String address = memberAddresses.getOrDefault(peerId, announcedAddresses.get(peerId));
+        if (address == null) {
+            return null;
+        }
+        Connection connection = new Connection(connections, outputBudget, session);
+        connection.send(output -> Frames.writeHello(authenticator.createPeerHello(peerId, isBulk), output));
+        // Resolving a host name blocks.
+        var _ = CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(address), Thread::startVirtualThread)
+                .whenCompleteAsync(
+                        (socketAddress, failure) -> {
+                            if (failure == null) {
+                                connect(connection, socketAddress);
+                            } else {
+                                connections.logWarning("cannot dial peer " + peerId + ": " + failure.getCause());
+                                connection.close();
+                            }
+                        },
+                        loop);
+        return connection;
+    }
+
+    List<String> getAnnouncedAddresses() {
+        return List.copyOf(announcedAddresses.values());
+    }
+
+    ByteBudget getOutputBudget() {
+        return outputBudget;
+    }
+
+    void deliverFrame(String peerId, PeerFrame frame) {
+        loop.runGuarded(() -> node.get().onPeerFrame(peerId, frame));
+    }
+
+    void reportDisconnection(String peerId) {
+        loop.runGuarded(() -> node.get().onPeerDisconnected(peerId));
+    }
+
+    private void connect(Connection connection, InetSocketAddress address) {
+        var _ = new Bootstrap()
+                .group(loop.getEventLoop())
+                .channel(EpollSocketChannel.class)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS)
+                .handler(connection)
+                .connect(address)
+                .addListener(result -> {
+                    if (!result.isSuccess()) {
+                        connection.close();
+                    }
+                });
+    }
+
+    private PeerLink getLink(String peerId, boolean isBulk) {
+        Map<String, PeerLink> table = isBulk ? bulkLinks : links;
+        PeerLink link = table.get(peerId);
+        if (link == null) {
+            link = new PeerLink(this, peerId, isBulk, nodeId.compareTo(peerId) < 0);
+            table.put(peerId, link);
+        }
+        return link;
+    }
+
+    private static boolean hasSnapshotChunk(PeerFrame frame) {
+        for (PeerMessage message : frame.messages()) {
+            if (message instanceof PeerMessage.SnapshotChunk) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static PeerFrame replaceMessages(PeerFrame frame, List<PeerMessage> messages) {
+        return new PeerFrame(frame.clusterId(), frame.incarnation(), frame.epoch(), messages);
+    }
+}

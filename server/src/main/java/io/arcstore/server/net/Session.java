@@ -1,0 +1,27 @@
+package io.arcstore.server.net;
+
+import io.netty.buffer.ByteBuf;
+
+/** Interprets the frames of a connection in one phase of the protocol. */
+interface Session {
+    /** Returns the largest body that the next frame may have. */
+    int getMaxFrameBytes();
+
+    /**
+     * Decides whether to buffer a frame of more than {@link Connection#LARGE_FRAME_BYTES}, or to skip it.
+     *
+     * @param prefix at least the first {@link Connection#FRAME_PREFIX_BYTES} of the body
+     */
+    default boolean admitLargeFrame(int length, ByteBuf prefix) {
+        return true;
+    }
+
+    /** Handles a frame. A {@code MalformedMessageException} closes the connection. */
+    void onFrame(ByteBuf body);
+
+    /** Reports that the amount of unsent output has changed. */
+    default void onUnsentBytesChanged() {}
+
+    /** Called once. */
+    default void onClosed() {}
+}
