@@ -2,32 +2,42 @@ package io.arcstore.model;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable index from positions to arcs. The extents of the arcs must be disjoint. */
 public final class ArcIndex {
-    private final List<NavigableMap<Position, Arc>> lanes = new ArrayList<>();
+    private static final Comparator<Arc> BY_START =
+            Comparator.comparing(arc -> arc.extent().interval().start());
+
+    private final List<Lane> lanes = new ArrayList<>();
 
     public ArcIndex(Collection<Arc> arcs) {
-        for (Arc arc : arcs) {
+        this(List.of(), arcs);
+    }
+
+    private ArcIndex(List<Lane> previousLanes, Collection<Arc> arcs) {
+        previousLanes.forEach(lane -> lanes.add(new Lane(new ArrayList<>(lane.starts), new ArrayList<>(lane.arcs))));
+        for (Arc arc : arcs.stream().sorted(BY_START).toList()) {
             while (lanes.size() <= arc.extent().getLane()) {
-                lanes.add(new TreeMap<>());
+                lanes.add(new Lane(new ArrayList<>(), new ArrayList<>()));
             }
-            lanes.get(arc.extent().getLane()).put(arc.extent().interval().start(), arc);
+            lanes.get(arc.extent().getLane()).putArc(arc);
         }
     }
 
+    /** Returns a copy with new or newer {@code arcs}. An arc keeps its lane and its start position in a split. */
+    ArcIndex withArcs(Collection<Arc> arcs) {
+        return new ArcIndex(lanes, arcs);
+    }
+
     public @Nullable Arc findContaining(Position position) {
-        for (NavigableMap<Position, Arc> lane : lanes) {
-            Map.Entry<Position, Arc> floor = lane.floorEntry(position);
-            if (floor != null && floor.getValue().extent().contains(position)) {
-                return floor.getValue();
+        for (Lane lane : lanes) {
+            int index = lane.findFloorIndex(position);
+            if (index >= 0 && lane.arcs.get(index).extent().contains(position)) {
+                return lane.arcs.get(index);
             }
         }
         return null;
@@ -39,15 +49,35 @@ public final class ArcIndex {
         if (interval.isEmpty()) {
             return found;
         }
-        for (NavigableMap<Position, Arc> lane : lanes) {
-            Position start = Objects.requireNonNullElse(lane.floorKey(interval.start()), interval.start());
-            for (Arc arc : lane.subMap(start, interval.end()).values()) {
+        for (Lane lane : lanes) {
+            int startIndex = Math.max(0, lane.findFloorIndex(interval.start()));
+            for (Arc arc : lane.arcs.subList(startIndex, lane.findFloorIndex(interval.end()) + 1)) {
                 if (arc.extent().overlaps(interval)) {
                     found.add(arc);
                 }
             }
         }
-        found.sort(Comparator.comparing(arc -> arc.extent().interval().start()));
+        found.sort(BY_START);
         return found;
+    }
+
+    /** The arcs of one lane and their start positions, both in ascending order. */
+    private record Lane(List<Position> starts, List<Arc> arcs) {
+        /** Returns the index of the last arc that starts at or before {@code position}, or -1. */
+        int findFloorIndex(Position position) {
+            int index = Collections.binarySearch(starts, position);
+            return index >= 0 ? index : -index - 2;
+        }
+
+        void putArc(Arc arc) {
+            Position start = arc.extent().interval().start();
+            int index = Collections.binarySearch(starts, start);
+            if (index >= 0) {
+                arcs.set(index, arc);
+            } else {
+                starts.add(-index - 1, start);
+                arcs.add(-index - 1, arc);
+            }
+        }
     }
 }

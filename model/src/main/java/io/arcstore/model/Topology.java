@@ -1,11 +1,13 @@
 package io.arcstore.model;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,16 +18,27 @@ public final class Topology {
     private final String clusterId;
     private final long epoch;
     private final ClusterState cluster;
-    private final Map<Long, Placement> placements;
-    private final Map<String, Member> members = new LinkedHashMap<>();
+    /** The ascending ids of {@link #placements}. Two arrays make the next epoch one copy, also with 32,000 arcs. */
+    private final long[] arcIds;
+
+    private final Placement[] placements;
+    private final Map<String, Member> members = new HashMap<>();
     private volatile @Nullable ArcIndex arcIndex;
 
-    private Topology(TopologyDelta delta, ClusterState cluster, Map<Long, Placement> previousPlacements) {
+    private Topology(TopologyDelta delta, ClusterState cluster, long[] previousIds, Placement[] previousPlacements) {
         this.clusterId = delta.clusterId();
         this.epoch = delta.epoch();
         this.cluster = cluster;
-        this.placements = new LinkedHashMap<>(previousPlacements);
-        delta.placements().forEach(placement -> placements.put(placement.arc().id(), placement));
+        this.arcIds = addArcIds(previousIds, delta.placements());
+        this.placements = new Placement[arcIds.length];
+        for (int index = 0, previousIndex = 0; previousIndex < previousIds.length; index++) {
+            if (arcIds[index] == previousIds[previousIndex]) {
+                placements[index] = previousPlacements[previousIndex++];
+            }
+        }
+        for (Placement placement : delta.placements()) {
+            placements[Arrays.binarySearch(arcIds, placement.arc().id())] = placement;
+        }
         cluster.members().forEach(member -> members.put(member.id(), member));
     }
 
@@ -34,7 +47,7 @@ public final class Topology {
         if (whole.baseEpoch() != 0 || whole.cluster() == null) {
             throw new IllegalArgumentException("expected a whole topology, but baseEpoch is " + whole.baseEpoch());
         }
-        return new Topology(whole, whole.cluster(), Collections.emptyMap());
+        return new Topology(whole, whole.cluster(), new long[0], new Placement[0]);
     }
 
     /** Returns whether {@code delta} belongs to this cluster, is newer than this topology and leaves no gap. */
@@ -47,12 +60,18 @@ public final class Topology {
             throw new IllegalArgumentException("cannot apply epochs " + delta.baseEpoch() + " to " + delta.epoch()
                     + " of cluster " + delta.clusterId() + " to epoch " + epoch + " of cluster " + clusterId);
         }
-        return new Topology(delta, Objects.requireNonNullElse(delta.cluster(), cluster), placements);
+        Topology next = new Topology(delta, Objects.requireNonNullElse(delta.cluster(), cluster), arcIds, placements);
+        ArcIndex index = arcIndex;
+        if (index != null) {
+            next.arcIndex = index.withArcs(
+                    delta.placements().stream().map(Placement::arc).toList());
+        }
+        return next;
     }
 
     /** Returns what changed after {@code baseEpoch}: the whole topology for 0. */
     public TopologyDelta getDeltaSince(long baseEpoch) {
-        List<Placement> changed = placements.values().stream()
+        List<Placement> changed = Arrays.stream(placements)
                 .filter(placement -> placement.updatedEpoch() > baseEpoch)
                 .toList();
         return new TopologyDelta(
@@ -79,27 +98,53 @@ public final class Topology {
         return members.get(nodeId);
     }
 
-    /** Returns every row, that of the controller's arc included. */
+    /** Returns the member that an operator has named, or throws INVALID_REQUEST. */
+    public Member getMember(String nodeId) {
+        Member member = members.get(nodeId);
+        if (member == null) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    cluster.removedNodeIds().contains(nodeId)
+                            ? "node " + nodeId + " was removed from the cluster"
+                            : "unknown node " + nodeId);
+        }
+        return member;
+    }
+
+    /** Returns every row by ascending arc id, that of the controller's arc included. */
     public Collection<Placement> getPlacements() {
-        return Collections.unmodifiableCollection(placements.values());
+        return Collections.unmodifiableList(Arrays.asList(placements));
     }
 
     public @Nullable Placement findPlacement(long arcId) {
-        return placements.get(arcId);
+        int index = Arrays.binarySearch(arcIds, arcId);
+        return index < 0 ? null : placements[index];
     }
 
     public Placement getPlacement(long arcId) {
-        return Objects.requireNonNull(placements.get(arcId), () -> "epoch " + epoch + " has no arc " + arcId);
+        return Objects.requireNonNull(findPlacement(arcId), () -> "epoch " + epoch + " has no arc " + arcId);
     }
 
-    /** Returns the index of the arcs, which is built on first use because most epochs of a node never need it. */
+    /** Returns the index of the arcs, which is built on first use and from then on updated with each epoch. */
     public ArcIndex getArcIndex() {
         ArcIndex index = arcIndex;
         if (index == null) {
-            index = new ArcIndex(
-                    placements.values().stream().map(Placement::arc).toList());
+            index = new ArcIndex(Arrays.stream(placements).map(Placement::arc).toList());
             arcIndex = index;
         }
         return index;
+    }
+
+    private static long[] addArcIds(long[] arcIds, List<Placement> changed) {
+        long[] addedIds = changed.stream()
+                .mapToLong(placement -> placement.arc().id())
+                .filter(arcId -> Arrays.binarySearch(arcIds, arcId) < 0)
+                .distinct()
+                .toArray();
+        return addedIds.length == 0
+                ? arcIds
+                : LongStream.concat(Arrays.stream(arcIds), Arrays.stream(addedIds))
+                        .sorted()
+                        .toArray();
     }
 }

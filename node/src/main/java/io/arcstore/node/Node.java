@@ -226,7 +226,7 @@ public final class Node implements NodeEndpoint {
             case SnapshotRequest request -> snapshotSender.onRequest(peerId, request);
             case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
             case TopologyQuery query -> topologyService.onQuery(peerId, query);
-            case TopologyUpdate update -> context.topology().adopt(update.delta());
+            case TopologyUpdate update -> topologyService.onUpdate(update.delta());
             case Call call -> context.calls().onCall(peerId, call);
             case CallReply reply -> context.calls().onReply(reply);
         }

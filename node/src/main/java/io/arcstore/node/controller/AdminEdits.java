@@ -56,17 +56,6 @@ final class AdminEdits {
                         MIN_REBUILD_DELAY_MILLIS)));
     }
 
-    static Member getMember(Topology topology, String nodeId) {
-        Member member = topology.findMember(nodeId);
-        if (member == null) {
-            throw createRefusal(
-                    isRemoved(topology, nodeId)
-                            ? "node " + nodeId + " was removed from the cluster"
-                            : "unknown node " + nodeId);
-        }
-        return member;
-    }
-
     static ArcstoreException createRefusal(String message) {
         return new ArcstoreException(ErrorCode.INVALID_REQUEST, message);
     }
@@ -105,7 +94,7 @@ final class AdminEdits {
         long requiredZoneCount = Math.min(replicationFactor, countStayingZones(members));
         for (String nodeId : nodeIds) {
             if (!isRemoved(topology, nodeId)) {
-                Member member = getMember(topology, nodeId);
+                Member member = topology.getMember(nodeId);
                 putMember(members, member, member.weight(), true);
             }
         }
@@ -127,14 +116,14 @@ final class AdminEdits {
             throw createRefusal("node " + replace.oldNodeId() + " cannot replace itself");
         }
         removeNodes(topology, members, List.of(replace.oldNodeId()));
-        Member replacement = getMember(topology, replace.newNodeId());
+        Member replacement = topology.getMember(replace.newNodeId());
         Member replaced = topology.findMember(replace.oldNodeId());
         setWeight(topology, members, replacement.id(), replaced == null ? replacement.weight() : replaced.weight());
     }
 
     private static void setWeight(Topology topology, List<Member> members, String nodeId, double weight) {
         validateWeight(weight);
-        Member member = getMember(topology, nodeId);
+        Member member = topology.getMember(nodeId);
         if (member.isLeaving()) {
             throw createRefusal("node " + nodeId + " is being removed");
         }

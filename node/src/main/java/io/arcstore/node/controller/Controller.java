@@ -18,6 +18,9 @@ public final class Controller {
     /** Reports and plans are batched into at most one epoch per tick. */
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** The time to the next tick while a large change is spread over several epochs. */
+    private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
     private final ControllerHost host;
     private @Nullable ControllerSession session;
 
@@ -42,10 +45,8 @@ public final class Controller {
 
     private void tick() {
         ControllerSession current = updateSession();
-        if (current != null) {
-            current.tick();
-        }
-        host.getScheduler().schedule(TICK_NANOS, this::tick);
+        boolean hasMoreWork = current != null && current.tick();
+        host.getScheduler().schedule(hasMoreWork ? BUSY_TICK_NANOS : TICK_NANOS, this::tick);
     }
 
     private @Nullable ControllerSession updateSession() {

@@ -35,7 +35,7 @@ public interface ControllerHost {
 
     /**
      * Commits {@code delta}, whose epoch is its base epoch plus one, on the condition that the base epoch is still the
-     * latest. On true, this node has adopted it and has sent it to all members. On false it may or may not commit later.
+     * latest. On true, this node has adopted it and has started to spread it. On false it may or may not commit later.
      */
     void commit(TopologyDelta delta, Consumer<Boolean> onComplete);
 

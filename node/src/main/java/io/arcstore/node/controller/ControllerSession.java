@@ -1,13 +1,10 @@
 package io.arcstore.node.controller;
 
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Member;
-import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Response;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -15,13 +12,14 @@ import java.util.function.Consumer;
 final class ControllerSession {
     /** A longer gap between two ticks means that this process was paused, not that the others were silent. */
     private static final long MAX_TICK_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** Longer than a restart, which must not cancel the moves to the restarting node. */
-    private static final long MOVE_TARGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     private final ControllerHost host;
     private final TopologyWriter writer;
     private final ReportTable reports;
     private final DrainProtocol drainProtocol;
+    private final Rebalancer rebalancer;
+    private final PlanPreviews previews;
+    private final MemberCleanup cleanup;
     private long lastTickNanos;
 
     ControllerSession(ControllerHost host) {
@@ -29,6 +27,9 @@ final class ControllerSession {
         writer = new TopologyWriter(host, host.getControllerTerm());
         reports = new ReportTable(host);
         drainProtocol = new DrainProtocol(host, writer);
+        rebalancer = new Rebalancer(host, reports);
+        previews = new PlanPreviews(host, writer, reports);
+        cleanup = new MemberCleanup(reports);
         lastTickNanos = host.getScheduler().getNanos();
     }
 
@@ -43,8 +44,10 @@ final class ControllerSession {
     void onRequest(ControllerRequest request, Consumer<Response> responder) {
         switch (request) {
             case ControllerRequest.Report report -> responder.accept(acceptReport(report));
+            case ControllerRequest.ChangeMembers change
+            when change.isDryRun() -> previews.previewChange(change.change(), responder);
             case ControllerRequest.ChangeMembers change ->
-                commitEdit(draft -> AdminEdits.changeMembers(draft, change.change()), responder);
+                commitEdit(draft -> changeMembers(draft, change.change()), responder);
             case ControllerRequest.ChangeSettings change ->
                 commitEdit(draft -> AdminEdits.changeSettings(draft, change), responder);
             case ControllerRequest.Drain drain -> drainProtocol.drain(drain.nodeIds(), responder);
@@ -55,7 +58,8 @@ final class ControllerSession {
         }
     }
 
-    void tick() {
+    /** Commits at most one epoch, and returns whether work is left for which the next tick should come early. */
+    boolean tick() {
         long nowNanos = host.getScheduler().getNanos();
         if (nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS) {
             reports.resetSilence();
@@ -63,14 +67,24 @@ final class ControllerSession {
         lastTickNanos = nowNanos;
         drainProtocol.answerWaiters();
         if (!writer.isIdle()) {
-            return;
+            return true;
         }
         TopologyDraft draft = new TopologyDraft(host.getTopology());
         reports.updateMembers(draft.getBase());
+        drainProtocol.orderRemainingFences(draft);
         reports.foldDescriptors(draft);
-        supersedeMovesToDownNodes(draft);
-        banEmptyLeavingNodes(draft);
+        cleanup.supersedeMovesToDownNodes(draft);
+        rebalancer.addOrders(draft);
+        cleanup.banEmptyLeavingNodes(draft);
         writer.commitIfChanged(draft);
+        return draft.isFull();
+    }
+
+    private void changeMembers(TopologyDraft draft, ControllerRequest.MemberChange change) {
+        AdminEdits.changeMembers(draft, change);
+        if (!draft.isEmpty()) {
+            rebalancer.onMemberChange(change);
+        }
     }
 
     private void commitEdit(Consumer<TopologyDraft> edit, Consumer<Response> responder) {
@@ -86,44 +100,5 @@ final class ControllerSession {
         return topology.getCluster().removedNodeIds().contains(report.nodeId())
                 ? new Response.TopologyResult(topology.getDeltaSince(report.epoch()))
                 : Response.Refusal.of(ErrorCode.FORBIDDEN, "unknown node " + report.nodeId());
-    }
-
-    /** Sends an arc back to its current owners when a node that it was to gain is down. It is planned again afterwards. */
-    private void supersedeMovesToDownNodes(TopologyDraft draft) {
-        for (Placement committedRow : draft.getBase().getPlacements()) {
-            if (committedRow.move() != null) {
-                Placement row = draft.getRow(committedRow.arc().id());
-                List<String> owners = row.arc().owners();
-                if (row.getTargetOwners().stream()
-                        .anyMatch(nodeId -> !owners.contains(nodeId) && isUnfitTarget(draft.getBase(), nodeId))) {
-                    draft.orderMove(row.arc().id(), owners);
-                }
-            }
-        }
-    }
-
-    private boolean isUnfitTarget(Topology topology, String nodeId) {
-        return reports.isDown(nodeId, isLeaving(topology, nodeId) ? 0 : MOVE_TARGET_TIMEOUT_NANOS);
-    }
-
-    /** Bans a leaving node that no arc involves, once it has deleted its replicas or is down and never will. */
-    private void banEmptyLeavingNodes(TopologyDraft draft) {
-        for (Member member : draft.getBase().getCluster().members()) {
-            if (!member.isLeaving()) {
-                continue;
-            }
-            ControllerRequest.Report report = reports.findReport(member.id());
-            boolean isClean = report != null && report.replicaCount() == 0 && report.backlogRecords() == 0;
-            if ((isClean || reports.isDown(member.id(), 0))
-                    && draft.getBase().getPlacements().stream()
-                            .noneMatch(row -> row.getInvolvedNodes().contains(member.id()))) {
-                draft.banMember(member.id());
-            }
-        }
-    }
-
-    private static boolean isLeaving(Topology topology, String nodeId) {
-        Member member = topology.findMember(nodeId);
-        return member != null && member.isLeaving();
     }
 }

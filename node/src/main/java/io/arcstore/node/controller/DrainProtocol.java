@@ -1,6 +1,5 @@
 package io.arcstore.node.controller;
 
-import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
@@ -9,13 +8,15 @@ import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.ControllerResponse.Blocker;
 import io.arcstore.protocol.Response;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Drain and resume. Both commit one epoch that orders fences, and then wait until the rows show that the arcs have
- * committed them. All state is in the topology, so the next leader of the controller continues after a crash.
+ * Drain and resume. Both commit the new drain state, order the fences in that epoch and, if they are many, in the
+ * following ones, and then wait until the rows show that the arcs have committed them.
+ * All state is in the topology, so the next leader of the controller continues after a crash.
  *
  * <p>A row without a pending fence covers the pieces of a split too. If the arc committed the fence first, the pieces
  * inherit it. If it split first, the descriptor that reports the fence also reports the split, and the epoch that folds
@@ -29,6 +30,9 @@ final class DrainProtocol {
     private final ControllerHost host;
     private final TopologyWriter writer;
     private final List<Waiter> waiters = new ArrayList<>();
+
+    /** The last change of the cluster state for which every fence is ordered. Moves and splits keep it so. */
+    private long orderedClusterEpoch;
 
     DrainProtocol(ControllerHost host, TopologyWriter writer) {
         this.host = host;
@@ -71,27 +75,57 @@ final class DrainProtocol {
         if (waiters.isEmpty()) {
             return;
         }
-        ControllerResponse.FenceProgress progress = getProgress(host.getTopology());
+        TopologyDraft latest = new TopologyDraft(host.getTopology());
         long nowNanos = host.getScheduler().getNanos();
-        boolean isFinished = progress.pendingArcIds().isEmpty() || !writer.isLeading();
+        Collection<Placement> rows = latest.getBase().getPlacements();
+        boolean isFinished = !writer.isLeading()
+                || (rows.stream().noneMatch(Placement::isFencePending)
+                        && rows.stream().noneMatch(latest::needsFenceOrder));
         List<Waiter> due = waiters.stream()
                 .filter(waiter -> isFinished || nowNanos - waiter.deadlineNanos() >= 0)
                 .toList();
-        waiters.removeAll(due);
-        due.forEach(waiter -> waiter.responder().accept(progress));
+        if (!due.isEmpty()) {
+            waiters.removeAll(due);
+            ControllerResponse.FenceProgress progress = getProgress(latest);
+            due.forEach(waiter -> waiter.responder().accept(progress));
+        }
+    }
+
+    /** Orders the fences that did not fit into earlier epochs. */
+    void orderRemainingFences(TopologyDraft draft) {
+        long clusterEpoch = draft.getBase().getCluster().updatedEpoch();
+        if (orderedClusterEpoch != clusterEpoch && !orderFences(draft)) {
+            orderedClusterEpoch = clusterEpoch;
+        }
+    }
+
+    /** Orders fences until {@code draft} is full, and returns whether any row needed one. */
+    private static boolean orderFences(TopologyDraft draft) {
+        boolean isAnyNeeded = false;
+        for (Placement row : draft.getBase().getPlacements()) {
+            if (draft.needsFenceOrder(row)) {
+                isAnyNeeded = true;
+                if (draft.isFull()) {
+                    break;
+                }
+                draft.orderFence(row.arc().id(), !row.desiredFence().isClosed());
+            }
+        }
+        return isAnyNeeded;
     }
 
     private static void closeFences(TopologyDraft draft, List<String> nodeIds) {
         if (nodeIds.isEmpty()) {
             throw AdminEdits.createRefusal("nodeIds is empty; expected at least one node to drain");
         }
-        nodeIds.forEach(nodeId -> AdminEdits.getMember(draft.getBase(), nodeId));
-        draft.addDrainedNodes(nodeIds);
-        for (Placement row : draft.getBase().getPlacements()) {
-            if (draft.requiresFence(row.arc().id(), row.getInvolvedNodes())) {
-                draft.orderFence(row.arc().id(), true);
-            }
+        nodeIds.forEach(draft.getBase()::getMember);
+        if (!draft.getBase().getCluster().isDraining()
+                && draft.getBase().getPlacements().stream().anyMatch(draft::needsFenceOrder)) {
+            // A drain opens no fence, so those of the previous drain would stay closed.
+            throw new ArcstoreException(ErrorCode.UNAVAILABLE, "the last resume is still opening fences");
         }
+        draft.addDrainedNodes(nodeIds);
+        orderFences(draft);
     }
 
     private void commitResume(Topology checked, Consumer<Response> responder) {
@@ -113,22 +147,23 @@ final class DrainProtocol {
                     "the epoch changed from " + checkedEpoch + " to " + topology.getEpoch() + " during the check");
         }
         draft.clearDrainedNodes();
-        topology.getPlacements().forEach(row -> draft.orderFence(row.arc().id(), false));
+        orderFences(draft);
     }
 
-    private static ControllerResponse.FenceProgress getProgress(Topology topology) {
-        List<Placement> rows = topology.getPlacements().stream()
-                .filter(row -> row.arc().id() != Arc.CONTROLLER_ID)
-                .toList();
+    private static ControllerResponse.FenceProgress getProgress(TopologyDraft latest) {
+        Topology topology = latest.getBase();
+        int fencedArcCount = 0;
+        List<Long> pendingArcIds = new ArrayList<>();
+        for (Placement row : topology.getPlacements()) {
+            boolean needsOrder = latest.needsFenceOrder(row);
+            fencedArcCount += row.desiredFence().isClosed() != needsOrder ? 1 : 0;
+            if (needsOrder || row.isFencePending()) {
+                pendingArcIds.add(row.arc().id());
+            }
+        }
+        int dataArcCount = topology.getPlacements().size() - 1;
         return new ControllerResponse.FenceProgress(
-                topology.getEpoch(),
-                topology.getCluster().isDraining(),
-                rows.size(),
-                (int) rows.stream().filter(row -> row.desiredFence().isClosed()).count(),
-                rows.stream()
-                        .filter(Placement::isFencePending)
-                        .map(row -> row.arc().id())
-                        .toList());
+                topology.getEpoch(), topology.getCluster().isDraining(), dataArcCount, fencedArcCount, pendingArcIds);
     }
 
     private record Waiter(long deadlineNanos, Consumer<Response> responder) {}

@@ -5,7 +5,10 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ReplicaStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -55,11 +58,16 @@ final class ReportTable {
     /** Folds the descriptors that are newer than their rows. They stay here until an epoch with them has committed. */
     void foldDescriptors(TopologyDraft draft) {
         Topology topology = draft.getBase();
-        unfoldedDescriptors
-                .values()
-                .removeIf(replica -> replica.arc().revision()
-                        <= topology.getPlacement(replica.arc().id()).arc().revision());
-        unfoldedDescriptors.values().forEach(replica -> draft.foldDescriptor(replica.arc(), replica.lastSplitPieces()));
+        Iterator<ReplicaStatus> replicas = unfoldedDescriptors.values().iterator();
+        while (replicas.hasNext() && !draft.isFull()) {
+            ReplicaStatus replica = replicas.next();
+            if (replica.arc().revision()
+                    > topology.getPlacement(replica.arc().id()).arc().revision()) {
+                draft.foldDescriptor(replica.arc(), replica.lastSplitPieces());
+            } else {
+                replicas.remove();
+            }
+        }
     }
 
     /** Returns the recent report of the leader of an arc, if it describes the revision in {@code row}. */
@@ -73,10 +81,9 @@ final class ReportTable {
                 : null;
     }
 
-    /** Returns the last report of a leader of an arc, however old. */
-    @Nullable
-    ArcEntry findLastReport(long arcId) {
-        return arcs.get(arcId);
+    /** Returns the last report of a leader of each arc, however old, in no particular order. */
+    List<ArcEntry> copyArcEntries() {
+        return new ArrayList<>(arcs.values());
     }
 
     /** Returns the last report of a member, however old. */
@@ -91,13 +98,19 @@ final class ReportTable {
 
     /** Returns the time since the last report of a member, or without one, since this table first knew the member. */
     long getSilenceNanos(String nodeId) {
-        NodeEntry entry = getNodeEntry(nodeId);
-        return getNanos() - entry.heardNanos();
+        NodeEntry entry = nodes.get(nodeId);
+        return entry == null ? 0 : getNanos() - entry.heardNanos();
     }
 
     /** Returns whether a member has been silent for {@code minSilenceNanos} and for several report intervals. */
     boolean isDown(String nodeId, long minSilenceNanos) {
         return getSilenceNanos(nodeId) > Math.max(minSilenceNanos, getMaxReportAgeNanos());
+    }
+
+    /** Returns whether every member has either reported or been down for {@code minSilenceNanos}. */
+    boolean isEveryMemberKnown(long minSilenceNanos) {
+        return host.getTopology().getCluster().members().stream()
+                .allMatch(member -> findReport(member.id()) != null || isDown(member.id(), minSilenceNanos));
     }
 
     /** Starts the timers of new members, and drops the entries of removed ones. */

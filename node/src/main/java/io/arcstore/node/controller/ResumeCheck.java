@@ -21,6 +21,9 @@ final class ResumeCheck {
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Spreads the requests, so that the answers of 1,000 members do not arrive in one iteration of the event loop. */
+    private static final long REQUEST_SPACING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
     private final ControllerHost host;
     private final Topology topology;
     private final Consumer<List<Blocker>> onComplete;
@@ -34,8 +37,9 @@ final class ResumeCheck {
     }
 
     void start() {
-        awaitedCount = topology.getCluster().members().size();
-        topology.getCluster().members().forEach(member -> requestStatus(member.id(), 1));
+        for (Member member : topology.getCluster().members()) {
+            host.getScheduler().schedule(awaitedCount++ * REQUEST_SPACING_NANOS, () -> requestStatus(member.id(), 1));
+        }
     }
 
     private void requestStatus(String nodeId, int attempt) {
@@ -48,7 +52,7 @@ final class ResumeCheck {
                 }
             }
             if (--awaitedCount == 0) {
-                onComplete.accept(findBlockers());
+                host.compute(this::findBlockers, onComplete);
             }
         });
     }

@@ -10,20 +10,26 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The next epoch while it is being edited. Every edit of a row keeps the invariants of {@link Placement}. */
 final class TopologyDraft {
+    /** Every node decodes, stores and relays an epoch on its event loop, so a larger change is spread over several. */
+    private static final int MAX_ROWS = 512;
+
     private final Topology base;
     private final Map<Long, Placement> changedRows = new TreeMap<>();
     private ClusterSettings settings;
     private List<Member> members;
     private List<String> removedNodeIds;
-    private List<String> drainedNodeIds;
+    private final Set<String> drainedNodeIds;
     private boolean isRebalancing;
     private long nextArcId;
 
@@ -33,7 +39,7 @@ final class TopologyDraft {
         settings = cluster.settings();
         members = cluster.members();
         removedNodeIds = cluster.removedNodeIds();
-        drainedNodeIds = cluster.drainedNodeIds();
+        drainedNodeIds = new LinkedHashSet<>(cluster.drainedNodeIds());
         isRebalancing = cluster.isRebalancing();
     }
 
@@ -52,6 +58,11 @@ final class TopologyDraft {
 
     boolean isEmpty() {
         return changedRows.isEmpty() && !isClusterChanged();
+    }
+
+    /** Returns whether further rows should wait for the next epoch. */
+    boolean isFull() {
+        return changedRows.size() >= MAX_ROWS;
     }
 
     TopologyDelta toDelta() {
@@ -83,16 +94,18 @@ final class TopologyDraft {
     }
 
     void addDrainedNodes(List<String> nodeIds) {
-        drainedNodeIds = joinDistinct(drainedNodeIds, nodeIds);
+        drainedNodeIds.addAll(nodeIds);
     }
 
     void clearDrainedNodes() {
-        drainedNodeIds = List.of();
+        drainedNodeIds.clear();
     }
 
-    /** Returns whether an arc with replicas on {@code nodeIds} must refuse writes. */
-    boolean requiresFence(long arcId, List<String> nodeIds) {
-        return arcId != Arc.CONTROLLER_ID && nodeIds.stream().anyMatch(drainedNodeIds::contains);
+    /** Returns whether the drain state asks for the opposite of the fence that {@code row} has ordered. */
+    boolean needsFenceOrder(Placement row) {
+        return row.desiredFence().isClosed()
+                ? drainedNodeIds.isEmpty()
+                : !drainedNodeIds.isEmpty() && requiresFence(row.arc().id(), row.getInvolvedNodes());
     }
 
     /**
@@ -180,6 +193,11 @@ final class TopologyDraft {
         return arcId;
     }
 
+    /** Returns whether an arc with replicas on {@code nodeIds} must refuse writes. */
+    private boolean requiresFence(long arcId, List<String> nodeIds) {
+        return arcId != Arc.CONTROLLER_ID && !Collections.disjoint(drainedNodeIds, nodeIds);
+    }
+
     private void putRow(Placement row) {
         changedRows.put(row.arc().id(), row);
     }
@@ -189,7 +207,8 @@ final class TopologyDraft {
     }
 
     private ClusterState createCluster(long updatedEpoch) {
-        return new ClusterState(updatedEpoch, settings, members, removedNodeIds, drainedNodeIds, isRebalancing);
+        return new ClusterState(
+                updatedEpoch, settings, members, removedNodeIds, List.copyOf(drainedNodeIds), isRebalancing);
     }
 
     private static List<String> joinDistinct(List<String> first, List<String> second) {

@@ -55,18 +55,29 @@ final class TopologyWriter {
         }
     }
 
+    /** Returns the latest topology with {@code edit} applied, or throws {@link ArcstoreException}. */
+    TopologyDraft createDraft(Consumer<TopologyDraft> edit) {
+        if (!isLeading()) {
+            throw new ArcstoreException(
+                    ErrorCode.NOT_OWNER, "node " + host.getNodeId() + " no longer leads the controller");
+        }
+        TopologyDraft draft = new TopologyDraft(host.getTopology());
+        edit.accept(draft);
+        return draft;
+    }
+
+    static Response.Refusal toRefusal(ArcstoreException refusal) {
+        return Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage()));
+    }
+
     private void commitQueuedEdits() {
         while (!isCommitting && !queue.isEmpty()) {
             QueuedEdit queued = queue.remove();
-            TopologyDraft draft = new TopologyDraft(host.getTopology());
+            TopologyDraft draft;
             try {
-                if (!isLeading()) {
-                    throw new ArcstoreException(
-                            ErrorCode.NOT_OWNER, "node " + host.getNodeId() + " no longer leads the controller");
-                }
-                queued.edit().accept(draft);
+                draft = createDraft(queued.edit());
             } catch (ArcstoreException refusal) {
-                queued.onFailed().accept(Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage())));
+                queued.onFailed().accept(toRefusal(refusal));
                 continue;
             }
             commit(draft, queued.onCommitted(), queued.onFailed());

@@ -132,7 +132,12 @@ public final class ControllerGateway implements ControllerHost {
 
     @Override
     public void commit(TopologyDelta delta, Consumer<Boolean> onComplete) {
-        store.commit(delta, onComplete);
+        store.commit(delta, isCommitted -> {
+            if (isCommitted) {
+                topologyService.broadcast(delta);
+            }
+            onComplete.accept(isCommitted);
+        });
     }
 
     @Override
@@ -147,7 +152,7 @@ public final class ControllerGateway implements ControllerHost {
 
     @Override
     public <T> void compute(Supplier<T> task, Consumer<T> callback) {
-        context.store().readRoots(new long[0], view -> task.get(), callback);
+        context.store().readSnapshot(view -> task.get(), callback);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.arcstore.node.topology;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Limits;
-import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -18,7 +17,6 @@ import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Mutation;
-import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Scan;
@@ -121,19 +119,9 @@ public final class ControllerStore {
                     boolean isCommitted = outcome instanceof Outcome.Applied;
                     if (isCommitted) {
                         context.topology().adopt(delta);
-                        broadcast(delta, current);
                     }
                     onComplete.accept(isCommitted);
                 });
-    }
-
-    /** Sends a delta to the members before it, so that a removed node learns of its removal. New members ask for it. */
-    private void broadcast(TopologyDelta delta, Topology previous) {
-        for (Member member : previous.getCluster().members()) {
-            if (!member.id().equals(context.nodeId())) {
-                context.outbox().sendLarge(member.id(), new PeerMessage.TopologyUpdate(delta));
-            }
-        }
     }
 
     private @Nullable ArcReplica findLeadingReplica() {

@@ -2,6 +2,9 @@ package io.arcstore.node.topology;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.ControllerHost;
 import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.core.NodeContext;
@@ -18,8 +21,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the topology of this node current, serves it to others, and finds the leader of the controller. */
+/**
+ * Keeps the topology of this node current, serves it to others, and finds the leader of the controller.
+ *
+ * <p>An epoch is pushed down a tree over the list of members. A node that the push misses, because it or an ancestor
+ * was down, sees the epoch in the next frame of any peer, fetches it from there, and relays it to its own subtree.
+ */
 public final class TopologyService {
+    /** Reaches 1,000 members in four hops. */
+    private static final int FAN_OUT = 8;
+
+    /** A node that has caught up by more epochs does not relay them: its subtree has long fetched them elsewhere. */
+    private static final int MAX_RELAYED_EPOCHS = 4;
+
+    /** How long a node waits for the push of an epoch that a peer already has. */
+    private static final long QUERY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
     private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long CONFIRM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long CONFIRM_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -49,7 +66,26 @@ public final class TopologyService {
         long epoch = context.topology().get().getEpoch();
         if (peerEpoch > epoch && context.getNanos() - nextQueryNanos >= 0) {
             nextQueryNanos = context.getNanos() + QUERY_INTERVAL_NANOS;
-            context.outbox().send(peerId, new TopologyQuery(epoch));
+            context.scheduler().schedule(QUERY_DELAY_NANOS, () -> {
+                long currentEpoch = context.topology().get().getEpoch();
+                if (peerEpoch > currentEpoch) {
+                    context.outbox().send(peerId, new TopologyQuery(currentEpoch));
+                }
+            });
+        }
+    }
+
+    /** Sends an epoch that this node has committed to the top of the tree, and to its own subtree. */
+    public void broadcast(TopologyDelta delta) {
+        sendToChildren(-1, delta);
+        relay(delta);
+    }
+
+    public void onUpdate(TopologyDelta delta) {
+        boolean isNew = context.topology().get().canApply(delta);
+        context.topology().adopt(delta);
+        if (isNew && delta.epoch() - delta.baseEpoch() <= MAX_RELAYED_EPOCHS) {
+            relay(delta);
         }
     }
 
@@ -79,6 +115,22 @@ public final class TopologyService {
             }
             callback.accept(response);
         });
+    }
+
+    private void relay(TopologyDelta delta) {
+        Topology topology = context.topology().get();
+        Member self = topology.findMember(context.nodeId());
+        if (self != null) {
+            sendToChildren(topology.getCluster().members().indexOf(self), delta);
+        }
+    }
+
+    private void sendToChildren(int memberIndex, TopologyDelta delta) {
+        context.topology().get().getCluster().members().stream()
+                .skip((memberIndex + 1L) * FAN_OUT)
+                .limit(FAN_OUT)
+                .filter(child -> !child.id().equals(context.nodeId()))
+                .forEach(child -> context.outbox().sendLarge(child.id(), new TopologyUpdate(delta)));
     }
 
     private String chooseControllerNode() {
