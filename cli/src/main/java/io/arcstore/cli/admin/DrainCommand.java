@@ -1,0 +1,74 @@
+package io.arcstore.cli.admin;
+
+import io.arcstore.cli.OutputOptions;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.options.ClusterOptions;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse.FenceProgress;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code drain}. */
+@Command(name = "drain", description = "Refuse writes to every arc with a replica on some nodes. Reads continue.")
+public final class DrainCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Mixin
+    private FenceWait fenceWait = new FenceWait();
+
+    @ArgGroup(multiplicity = "1")
+    private NodeSelection selection = new NodeSelection();
+
+    @Override
+    public Integer call() throws Exception {
+        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
+            List<String> nodeIds = selection.resolveNodeIds(ControllerCalls.fetchLatestTopology(client));
+            FenceProgress first =
+                    ControllerCalls.call(client, new ControllerRequest.Drain(nodeIds), FenceProgress.class);
+            FenceProgress progress = fenceWait.waitForFences(client, first, true);
+            printResult(progress, client.getStatus());
+        }
+        return 0;
+    }
+
+    private void printResult(FenceProgress progress, ClusterStatus status) {
+        List<String> drainedNodeIds = status.topology().getCluster().drainedNodeIds();
+        List<String> laggingNodeIds = status.nodes().stream()
+                .filter(node -> node.getEpoch() < progress.epoch())
+                .map(node -> node.member().id())
+                .toList();
+        StopSafety safety = StopSafety.check(status, drainedNodeIds);
+        double fencedShare = (double) progress.fencedArcCount() / progress.arcCount();
+        output.printResult(
+                json -> json.addLong("epoch", progress.epoch())
+                        .addBoolean("is_draining", true)
+                        .addStrings("drained_nodes", drainedNodeIds)
+                        .addLong("arc_count", progress.arcCount())
+                        .addLong("fenced_arc_count", progress.fencedArcCount())
+                        .addDouble("fenced_share", fencedShare)
+                        .addStrings("lagging_nodes", laggingNodeIds)
+                        .addBoolean("is_safe_to_stop", safety.isSafe()),
+                () -> String.format(
+                        Locale.ROOT,
+                        "Drained %s in epoch %d: %d of %d arcs (%.0f%%) refuse writes.\n%s\n%s",
+                        String.join(", ", drainedNodeIds),
+                        progress.epoch(),
+                        progress.fencedArcCount(),
+                        progress.arcCount(),
+                        100 * fencedShare,
+                        laggingNodeIds.isEmpty()
+                                ? "Every node has confirmed this epoch."
+                                : "Nodes that have not confirmed this epoch, and block resume until they do: "
+                                        + String.join(", ", laggingNodeIds),
+                        safety.describe()));
+    }
+}

@@ -1,0 +1,62 @@
+package io.arcstore.cli.admin;
+
+import io.arcstore.cli.OutputOptions;
+import io.arcstore.cli.Table;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.options.ClusterOptions;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.ControllerResponse.Blocker;
+import io.arcstore.protocol.ControllerResponse.FenceProgress;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code resume}. */
+@Command(name = "resume", description = "End the drain, if every node is on the same epoch and has no backlog.")
+public final class ResumeCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Mixin
+    private FenceWait fenceWait = new FenceWait();
+
+    @Override
+    public Integer call() throws Exception {
+        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
+            ControllerResponse response =
+                    ControllerCalls.call(client, new ControllerRequest.Resume(), ControllerResponse.class);
+            if (response instanceof ControllerResponse.ResumeRefused refused) {
+                printRefusal(refused.blockers());
+                return 1;
+            }
+            long epoch = fenceWait
+                    .waitForFences(client, (FenceProgress) response, false)
+                    .epoch();
+            output.printResult(
+                    json -> json.addLong("epoch", epoch).addBoolean("is_draining", false),
+                    () -> "No arc is fenced in epoch " + epoch + ".");
+            return 0;
+        }
+    }
+
+    private void printRefusal(List<Blocker> blockers) {
+        Table table = new Table("NODE", "REASON");
+        blockers.forEach(blocker -> table.addRow(blocker.node(), blocker.reason()));
+        output.printResult(
+                json -> json.addString("error", ErrorCode.RESUME_REFUSED.name())
+                        .addString("message", "the drain stays in force")
+                        .addObjects(
+                                "blockers",
+                                blockers,
+                                blocker ->
+                                        json.addString("node", blocker.node()).addString("reason", blocker.reason())),
+                () -> ErrorCode.RESUME_REFUSED + ": the drain stays in force.\n" + table
+                        + "\nWait for these nodes, or use 'arcstore node remove' for one that will not return.");
+    }
+}

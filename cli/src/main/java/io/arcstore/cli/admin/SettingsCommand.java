@@ -1,0 +1,69 @@
+package io.arcstore.cli.admin;
+
+import io.arcstore.cli.OutputOptions;
+import io.arcstore.cli.Table;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.options.ClusterOptions;
+import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code cluster set}. */
+@Command(name = "set", description = "Change cluster settings at run time, and print all of them.")
+public final class SettingsCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Option(
+            names = "--migration-bytes-per-second",
+            paramLabel = "BYTES",
+            description = "The rate at which one node may receive replicas.")
+    private @Nullable Long migrationBytesPerSecond;
+
+    @Option(names = "--max-arc-bytes", paramLabel = "BYTES", description = "The size above which an arc is split.")
+    private @Nullable Long maxArcBytes;
+
+    @Option(
+            names = "--rebuild-delay-millis",
+            paramLabel = "MILLIS",
+            description = "How long a node stays down before its replicas are rebuilt elsewhere.")
+    private @Nullable Long rebuildDelayMillis;
+
+    @Override
+    public Integer call() throws Exception {
+        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
+            if (migrationBytesPerSecond != null || maxArcBytes != null || rebuildDelayMillis != null) {
+                ControllerCalls.call(
+                        client,
+                        new ControllerRequest.ChangeSettings(migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis),
+                        ControllerResponse.Committed.class);
+            }
+            printSettings(ControllerCalls.fetchLatestTopology(client));
+        }
+        return 0;
+    }
+
+    private void printSettings(Topology topology) {
+        ClusterSettings settings = topology.getSettings();
+        Map<String, Long> values = new LinkedHashMap<>();
+        values.put("replication_factor", (long) settings.replicationFactor());
+        values.put("migration_bytes_per_second", settings.migrationBytesPerSecond());
+        values.put("max_arc_bytes", settings.maxArcBytes());
+        values.put("rebuild_delay_millis", settings.rebuildDelayMillis());
+        Table table = new Table("SETTING", "VALUE");
+        values.forEach((name, value) -> table.addRow(name, value));
+        output.printResult(
+                json -> values.forEach(json.addLong("epoch", topology.getEpoch())::addLong), table::toString);
+    }
+}

@@ -1,0 +1,63 @@
+package io.arcstore.cli.admin;
+
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.NodeReport;
+import io.arcstore.model.Placement;
+import io.arcstore.protocol.ReplicaStatus;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Whether a set of nodes can be stopped now. A replica that is still recovering from a restart does not count, so the
+ * answer also tells a rolling restart when to go on.
+ *
+ * @param arcIdsWithoutMajority the arcs on those nodes that would be left without a majority of live voters
+ */
+record StopSafety(List<Long> arcIdsWithoutMajority) {
+    static StopSafety check(ClusterStatus status, Collection<String> stoppedNodeIds) {
+        Set<String> remainingNodeIds = status.nodes().stream()
+                .filter(NodeReport::isReachable)
+                .map(node -> node.member().id())
+                .filter(nodeId -> !stoppedNodeIds.contains(nodeId))
+                .collect(Collectors.toSet());
+        Map<Long, List<ReplicaStatus>> leadersByArcId = status.nodes().stream()
+                .flatMap(node -> node.getReplicas().stream())
+                .filter(replica -> !replica.liveVoters().isEmpty())
+                .collect(Collectors.groupingBy(replica -> replica.arc().id()));
+        return new StopSafety(status.topology().getPlacements().stream()
+                .filter(row -> row.getInvolvedNodes().stream().anyMatch(stoppedNodeIds::contains))
+                .filter(row -> !keepsMajority(
+                        row, leadersByArcId.getOrDefault(row.arc().id(), List.of()), remainingNodeIds))
+                .map(row -> row.arc().id())
+                .toList());
+    }
+
+    boolean isSafe() {
+        return arcIdsWithoutMajority.isEmpty();
+    }
+
+    String describe() {
+        return isSafe()
+                ? "Safe to stop: every arc keeps a majority of live voters."
+                : "Not safe to stop: " + arcIdsWithoutMajority.size() + " arcs would have no majority of live voters.";
+    }
+
+    /** Checks every node that claims to lead, and the owners after a pending move, which can complete at any time. */
+    private static boolean keepsMajority(Placement row, List<ReplicaStatus> leaders, Set<String> remainingNodeIds) {
+        return !leaders.isEmpty()
+                && hasMajority(row.getTargetOwners(), remainingNodeIds::contains)
+                && leaders.stream()
+                        .allMatch(leader -> hasMajority(
+                                leader.arc().owners(),
+                                nodeId -> remainingNodeIds.contains(nodeId)
+                                        && leader.liveVoters().contains(nodeId)));
+    }
+
+    private static boolean hasMajority(List<String> owners, Predicate<String> isLive) {
+        return owners.stream().filter(isLive).count() > owners.size() / 2;
+    }
+}

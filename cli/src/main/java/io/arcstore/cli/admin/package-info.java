@@ -1,0 +1,5 @@
+/** The commands that change a running cluster through its controller. */
+@NullMarked
+package io.arcstore.cli.admin;
+
+import org.jspecify.annotations.NullMarked;
