@@ -204,11 +204,11 @@ final class Election {
                 .toList();
     }
 
-    /** A node outside the membership stands only while its removal is uncommitted, when it may hold the best log. */
+    /** A learner or a removed voter also stands, because it may hold the best log, and then no other node gets its vote. */
     private boolean canCampaign() {
         return replica.hasState()
                 && host.canLead()
-                && (replica.getMembership().getNodeIds().contains(replica.self.nodeId())
+                && (getRequiredNodes().contains(replica.self.nodeId())
                         || replica.log.getMembershipIndex() > replica.log.getCommitIndex());
     }
 

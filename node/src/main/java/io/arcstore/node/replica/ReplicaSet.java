@@ -96,10 +96,15 @@ public final class ReplicaSet {
 
     /** Returns whether a replica other than that of {@code arc} has documents in its extent. */
     public boolean isOccupiedByOther(Arc arc) {
+        return isOccupiedBelowRevision(arc, Long.MAX_VALUE);
+    }
+
+    private boolean isOccupiedBelowRevision(Arc arc, long revision) {
         return replicas.values().stream()
                 .map(ArcReplica::findOccupiedArc)
                 .anyMatch(other -> other != null
                         && other.id() != arc.id()
+                        && other.revision() < revision
                         && other.extent().overlaps(arc.extent()));
     }
 
@@ -152,6 +157,11 @@ public final class ReplicaSet {
         if (membership != null) {
             membership.voters().forEach(voter -> peerIds.add(voter.nodeId()));
             membership.outgoing().forEach(voter -> peerIds.add(voter.nodeId()));
+        }
+        // A leader may be outside the membership, and its loss must be noticed all the same.
+        String leaderId = replica.getRaft().getLeaderId();
+        if (leaderId != null) {
+            peerIds.add(leaderId);
         }
         peerIds.removeIf(context.nodeId()::equals);
         return peerIds;
@@ -251,7 +261,8 @@ public final class ReplicaSet {
         Placement placement = context.topology().get().findPlacement(arcId);
         if (placement == null
                 || !placement.getInvolvedNodes().contains(context.nodeId())
-                || isOccupiedByOther(placement.arc())) {
+                || isOccupiedBelowRevision(placement.arc(), placement.arc().revision())) {
+            // An older arc here may still split into this one. A newer one is a piece that the topology lacks.
             return null;
         }
         return register(

@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 /**
  * Admits the writes of clients to the log of their arc, and answers with what the state machine decided.
  *
- * <p>A first attempt may be refused here, since it then never reaches a log. A retry is refused here only for this
- * attempt: an earlier one may still be on its way, so only the log can make a refusal final.
+ * <p>A refusal from here concerns only its own attempt. Another attempt may be on its way, even when this one is the
+ * first, so only the log can make a refusal final.
  */
 public final class WriteService {
     /** How long a write waits for a transfer of the leadership, a transaction, or an order that the arc is about to apply. */
@@ -90,7 +90,7 @@ public final class WriteService {
             } else if (mustWait()) {
                 awaitAdmission();
             } else if (!write.isRetry() && !mayHaveStarted && isFenced(machine)) {
-                respond(machine.createDrainingRefusal());
+                refuse(ErrorCode.DRAINING, machine.createDrainingRefusal().message());
             } else if (addsData() && isAnyDiskFull(machine.getArc())) {
                 refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
             } else {

@@ -10,13 +10,16 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.verification.simulation.cluster.Operator;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Checks that no write passes a successful drain (P4), and that none is accepted on a superseded epoch (P6). */
@@ -26,6 +29,7 @@ final class WriteMonitor {
     private record ClosedFence(long arcId, long epoch) {}
 
     private final SimulatedCluster cluster;
+    private final Set<RequestId> retriedIds = new HashSet<>();
     private final Map<ClosedFence, Long> fencedVersions = new HashMap<>();
 
     WriteMonitor(SimulatedCluster cluster) {
@@ -34,7 +38,9 @@ final class WriteMonitor {
 
     /** Returns the check of the response to a request that a node is about to handle. */
     Consumer<Response> observeCall(Request request) {
-        if (request instanceof Request.Write write && !write.isRetry()) {
+        if (request instanceof Request.Write retry && retry.isRetry()) {
+            retriedIds.add(retry.id());
+        } else if (request instanceof Request.Write write) {
             Placement placement = cluster.getTopology().findPlacement(write.arcId());
             if (placement != null && write.arcEpoch() < placement.arc().getEpoch()) {
                 return response -> checkStaleWrite(write, placement.arc(), response);
@@ -70,7 +76,8 @@ final class WriteMonitor {
 
     private void checkStaleWrite(Request.Write write, Arc arc, Response response) {
         cluster.getEnvironment().coverage().increment("stale_epoch_writes_checked");
-        if (response instanceof Response.WriteResult) {
+        // A first attempt that its retry has overtaken gets the recorded result of that retry.
+        if (response instanceof Response.WriteResult && !retriedIds.contains(write.id())) {
             throw new AssertionError(
                     "P6: arc " + arc.id() + " was on epoch " + arc.getEpoch() + " and accepted " + write);
         }
