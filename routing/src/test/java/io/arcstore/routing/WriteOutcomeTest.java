@@ -1,0 +1,168 @@
+package io.arcstore.routing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Limits;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.routing.RouterFixture.Completion;
+import io.arcstore.routing.RouterFixture.Sent;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A retried write takes effect once, and an error says whether it was refused or its outcome is unknown. */
+class WriteOutcomeTest {
+    private static final Operation PUT = Operation.put("users/1/profile", "{}".getBytes(UTF_8));
+    private static final Operation DELETE = Operation.delete("users/1/billing");
+
+    private final RouterFixture fixture = new RouterFixture();
+
+    @Test
+    void writeFollowsTheLeaderHintAndLaterWritesRememberIt() {
+        Completion<Long> write = fixture.startWrite(PUT);
+        fixture.sendResponse(
+                fixture.takeRequest("n1"), new Response.Refusal(ErrorCode.NOT_OWNER, "", false, 1, 0, "n3", List.of()));
+        Sent redirected = fixture.takeRequest("n3");
+        fixture.sendResponse(redirected, new Response.WriteResult(1, 5, 41));
+
+        assertThat(write.getResult()).isEqualTo(41);
+        assertThat(redirected.asWrite().isRetry()).isFalse();
+        fixture.startWrite(PUT);
+        assertThat(fixture.takeRequest("n3").asWrite().id())
+                .isNotEqualTo(redirected.asWrite().id());
+    }
+
+    @Test
+    void retryKeepsTheRequestIdAndTheFloorIndex() {
+        raiseFloorIndex(10);
+        fixture.startWrite(PUT);
+        Request.Write first = fixture.takeRequest("n1").asWrite();
+        raiseFloorIndex(20);
+        Request.Write retry = disconnectLeader().asWrite();
+
+        assertThat(retry.id()).isEqualTo(first.id());
+        assertThat(retry.floorIndex()).isEqualTo(10);
+        assertThat(retry.isRetry()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DRAINING", "OVERLOADED", "DISK_FULL", "UNAUTHENTICATED"})
+    void refusalOfTheOnlyAttemptIsReported(ErrorCode code) {
+        Completion<Long> write = fixture.startWrite(PUT);
+        fixture.sendResponse(fixture.takeRequest("n1"), Response.Refusal.of(code, ""));
+        assertThat(write.getErrorCode()).isEqualTo(code);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DRAINING", "OVERLOADED", "DISK_FULL", "UNAUTHENTICATED", "UNAVAILABLE", "STALE_FLOOR"})
+    void refusalAfterALostAttemptIsNeverReportedAsARefusal(ErrorCode code) {
+        Completion<Long> write = fixture.startWrite(PUT);
+        fixture.takeRequest("n1");
+        fixture.sendResponse(disconnectLeader(), Response.Refusal.of(code, ""));
+        fixture.advanceMillis(RouterFixture.TIMEOUT_MILLIS + 2);
+        assertThat(write.getErrorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void finalRefusalAfterALostAttemptIsReported() {
+        Completion<Long> write = fixture.startWrite(PUT.ifAbsent());
+        fixture.takeRequest("n1");
+        fixture.sendResponse(
+                disconnectLeader(), new Response.Refusal(ErrorCode.CONDITION_FAILED, "", true, 1, 0, null, List.of()));
+        assertThat(write.getErrorCode()).isEqualTo(ErrorCode.CONDITION_FAILED);
+    }
+
+    @Test
+    void writeThatWasNeverSentIsUnavailable() {
+        fixture.pausedNodes.addAll(RouterFixture.OWNERS);
+        Completion<Long> write = fixture.startWrite(PUT);
+        for (int millis = 0; millis < RouterFixture.TIMEOUT_MILLIS + 2; millis++) {
+            while (!fixture.sent.isEmpty()) {
+                Sent request = fixture.sent.remove();
+                fixture.router.onDisconnected(request.node() + ":1", "Connection refused", List.of(request.callId()));
+            }
+            fixture.advanceMillis(1);
+        }
+        assertThat(write.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(write.failures().get(0)).hasMessageContaining("Connection refused");
+    }
+
+    @Test
+    void staleFloorOfAFirstAttemptIsRaised() {
+        fixture.startWrite(PUT);
+        fixture.sendResponse(
+                fixture.takeRequest("n1"),
+                new Response.Refusal(ErrorCode.STALE_FLOOR, "", false, 1, 900, null, List.of()));
+        assertThat(fixture.takeRequest("n1").asWrite().floorIndex()).isEqualTo(900);
+    }
+
+    @Test
+    void floorIndexFallsToTheSplitIndexInAnotherArc() {
+        raiseFloorIndex(50);
+        fixture.startWrite(PUT);
+        fixture.sendResponse(
+                fixture.takeRequest("n1"),
+                RouterFixture.createStaleEpoch(RouterFixture.splitArc("users/1/orders", 30)));
+        Request.Write retry = fixture.takeRequest("n1").asWrite();
+
+        assertThat(retry.arcId()).isEqualTo(2);
+        assertThat(retry.floorIndex()).isEqualTo(30);
+    }
+
+    @Test
+    void batchInDoubtSpansArcsOnlyAfterTheProofThatItWasNotApplied() {
+        fixture.startWrite(PUT, DELETE);
+        fixture.takeRequest("n1");
+        RouterFixture.splitArc("users/1/orders", 30).forEach(fixture.router::learnDescriptor);
+        Sent retry = disconnectLeader();
+        assertThat(retry.asWrite().isCrossArc()).isFalse();
+        assertThat(retry.asWrite().arcId()).isEqualTo(2);
+
+        fixture.sendResponse(retry, new Response.Refusal(ErrorCode.SPANS_ARCS, "", false, 1, 0, "n2", List.of()));
+        Request.Write crossArc = fixture.takeRequest("n2").asWrite();
+        assertThat(crossArc.isCrossArc()).isTrue();
+        assertThat(crossArc.isRetry()).isFalse();
+        assertThat(crossArc.arcId()).isEqualTo(1);
+    }
+
+    @Test
+    void failoverLoadDoesNotGrowWithTheWaitingWrites() {
+        fixture.pausedNodes.add("n1");
+        for (int index = 0; index < 1000; index++) {
+            fixture.startWrite(PUT);
+        }
+        fixture.sent.clear();
+        fixture.advanceMillis(100);
+        assertThat(fixture.sent).hasSizeBetween(1, 12);
+    }
+
+    @Test
+    void invalidBatchIsRefusedWithoutARequest() {
+        assertThat(fixture.startWrite().getErrorCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(fixture.startWrite(PUT, Operation.delete("users/2")).getErrorCode())
+                .isEqualTo(ErrorCode.NOT_LOCAL);
+        assertThat(fixture.startWrite(Operation.deleteSubtree("users")).getErrorCode())
+                .isEqualTo(ErrorCode.NOT_LOCAL);
+        assertThat(fixture.startWrite(Operation.delete("a//b")).getErrorCode()).isEqualTo(ErrorCode.INVALID_COORDINATE);
+        assertThat(fixture.startWrite(Operation.put("a/b", new byte[Limits.MAX_DOCUMENT_BYTES + 1]))
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(fixture.sent).isEmpty();
+    }
+
+    private void raiseFloorIndex(long appliedIndex) {
+        fixture.startWrite(PUT);
+        fixture.sendResponse(fixture.takeRequest("n1"), new Response.WriteResult(1, appliedIndex, 2));
+    }
+
+    /** Ends the connection to n1, and returns the retry that follows. */
+    private Sent disconnectLeader() {
+        fixture.pausedNodes.add("n1");
+        fixture.router.onDisconnected("n1:1");
+        return fixture.takeRequest("n2");
+    }
+}
