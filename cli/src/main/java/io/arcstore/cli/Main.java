@@ -1,6 +1,8 @@
 package io.arcstore.cli;
 
 import io.arcstore.bench.BenchCommand;
+import io.arcstore.cli.admin.DrainCommand;
+import io.arcstore.cli.admin.ResumeCommand;
 import io.arcstore.cli.cluster.ClusterCommand;
 import io.arcstore.cli.cluster.NodeCommand;
 import io.arcstore.cli.data.DeleteCommand;
@@ -42,6 +44,8 @@ public final class Main {
             ExportCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            DrainCommand.class,
+            ResumeCommand.class,
             BenchCommand.class);
 
     private Main() {}

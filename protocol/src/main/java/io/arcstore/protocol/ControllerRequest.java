@@ -37,11 +37,20 @@ public sealed interface ControllerRequest extends Request {
             @Nullable Long maxArcBytes,
             @Nullable Long rebuildDelayMillis) implements ControllerRequest {}
 
-    /** Adds {@code nodeIds} to the drained nodes, then proceeds like {@link AwaitFences}. */
-    record Drain(List<String> nodeIds) implements ControllerRequest {}
+    /**
+     * Adds {@code nodeIds} to the drained nodes, then proceeds like {@link AwaitFences}.
+     *
+     * @param epoch the latest epoch that the caller has seen. If the members, the settings or the drain state changed
+     *     later, a request that would have an effect gets CONDITION_FAILED, so a delayed copy cannot undo a later request.
+     */
+    record Drain(long epoch, List<String> nodeIds) implements ControllerRequest {}
 
-    /** Answers {@link ControllerResponse.ResumeRefused}, or ends the drain and proceeds like {@link AwaitFences}. */
-    record Resume() implements ControllerRequest {}
+    /**
+     * Answers {@link ControllerResponse.ResumeRefused}, or ends the drain and proceeds like {@link AwaitFences}.
+     *
+     * @param epoch as in {@link Drain}
+     */
+    record Resume(long epoch) implements ControllerRequest {}
 
     /**
      * Asks for the {@link ControllerResponse.FenceProgress} of {@code epoch} or a later one. The answer comes when no

@@ -18,14 +18,24 @@ public sealed interface ControllerResponse extends Response {
             implements ControllerResponse {}
 
     /**
-     * How far the arcs are with the fences of {@code epoch}. A drain has succeeded only when {@code isDraining} and
-     * {@code pendingArcIds} is empty.
+     * How far the arcs are with the fences of {@code epoch}. A drain has succeeded only when {@code drainedNodeIds}
+     * contains its nodes and {@code pendingArcIds} is empty.
      *
      * @param fencedArcCount the arcs that refuse writes, or will
      * @param pendingArcIds the arcs that have not yet reported the fence that was ordered
      */
-    record FenceProgress(long epoch, boolean isDraining, int arcCount, int fencedArcCount, List<Long> pendingArcIds)
-            implements ControllerResponse {}
+    record FenceProgress(
+            long epoch, List<String> drainedNodeIds, int arcCount, int fencedArcCount, List<Long> pendingArcIds)
+            implements ControllerResponse {
+        public boolean isDraining() {
+            return !drainedNodeIds.isEmpty();
+        }
+
+        /** Returns whether the drain of {@code nodeIds}, or if that is empty the resume, is still in force. */
+        public boolean isInForce(List<String> nodeIds) {
+            return nodeIds.isEmpty() ? !isDraining() : drainedNodeIds.containsAll(nodeIds);
+        }
+    }
 
     /** The drain stays in force. */
     record ResumeRefused(List<Blocker> blockers) implements ControllerResponse {}

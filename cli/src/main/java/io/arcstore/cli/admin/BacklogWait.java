@@ -22,6 +22,7 @@ final class BacklogWait {
     private @Nullable Long timeoutSeconds;
 
     /** Returns the first status of {@code minEpoch} or later that has no backlog. */
+    @SuppressWarnings("SystemConsoleNull") // It returns null again since JDK 25.
     ClusterStatus waitForEmptyBacklog(ArcstoreClient client, long minEpoch) throws InterruptedException {
         Console console = System.console();
         boolean isTerminal = console != null && console.isTerminal();

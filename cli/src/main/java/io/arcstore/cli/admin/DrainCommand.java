@@ -32,9 +32,9 @@ public final class DrainCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
             List<String> nodeIds = selection.resolveNodeIds(ControllerCalls.fetchLatestTopology(client));
-            FenceProgress first =
-                    ControllerCalls.call(client, new ControllerRequest.Drain(nodeIds), FenceProgress.class);
-            FenceProgress progress = fenceWait.waitForFences(client, first, true);
+            FenceProgress first = ControllerCalls.callAtLatestEpoch(
+                    client, epoch -> new ControllerRequest.Drain(epoch, nodeIds), FenceProgress.class);
+            FenceProgress progress = fenceWait.waitForFences(client, first, nodeIds);
             printResult(progress, client.getStatus());
         }
         return 0;

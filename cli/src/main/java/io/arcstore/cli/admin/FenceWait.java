@@ -19,12 +19,17 @@ final class FenceWait {
             description = "How long to wait for the arcs. The order stays in force afterwards. Default: 60.")
     private int timeoutSeconds = 60;
 
-    /** Returns the progress once no fence is pending. Throws if the opposite command overtakes this one. */
-    FenceProgress waitForFences(ArcstoreClient client, FenceProgress first, boolean isDrain) {
+    /**
+     * Returns the progress once no fence is pending. Throws if the opposite command overtakes this one.
+     *
+     * @param drainedNodeIds empty for a resume
+     */
+    FenceProgress waitForFences(ArcstoreClient client, FenceProgress first, List<String> drainedNodeIds) {
+        boolean isDrain = !drainedNodeIds.isEmpty();
         long deadlineNanos =
                 System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
         FenceProgress progress = first;
-        while (progress.isDraining() == isDrain) {
+        while (progress.isInForce(drainedNodeIds)) {
             List<Long> pendingArcIds = progress.pendingArcIds();
             if (pendingArcIds.isEmpty()) {
                 return progress;

@@ -30,13 +30,13 @@ public final class ResumeCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
             ControllerResponse response =
-                    ControllerCalls.call(client, new ControllerRequest.Resume(), ControllerResponse.class);
+                    ControllerCalls.callAtLatestEpoch(client, ControllerRequest.Resume::new, ControllerResponse.class);
             if (response instanceof ControllerResponse.ResumeRefused refused) {
                 printRefusal(refused.blockers());
                 return 1;
             }
             long epoch = fenceWait
-                    .waitForFences(client, (FenceProgress) response, false)
+                    .waitForFences(client, (FenceProgress) response, List.of())
                     .epoch();
             output.printResult(
                     json -> json.addLong("epoch", epoch).addBoolean("is_draining", false),

@@ -1,5 +1,8 @@
 package io.arcstore.cli.cluster;
 
+import io.arcstore.cli.admin.RecoverCommand;
+import io.arcstore.cli.admin.SettingsCommand;
+import io.arcstore.cli.admin.WaitCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the commands for a whole cluster. */
@@ -13,6 +16,9 @@ import picocli.CommandLine.Command;
             ClusterAddCommand.class,
             ClusterStartNodeCommand.class,
             ClusterStopCommand.class,
-            ClusterInitCommand.class
+            ClusterInitCommand.class,
+            WaitCommand.class,
+            SettingsCommand.class,
+            RecoverCommand.class
         })
 public final class ClusterCommand {}

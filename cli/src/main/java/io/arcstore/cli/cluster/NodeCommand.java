@@ -1,5 +1,7 @@
 package io.arcstore.cli.cluster;
 
+import io.arcstore.cli.admin.CheckStopCommand;
+import io.arcstore.cli.admin.MemberChangeCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the commands for single nodes. */
@@ -8,5 +10,11 @@ import picocli.CommandLine.Command;
         description = "Run a node, or change its membership.",
         synopsisSubcommandLabel = "COMMAND",
         mixinStandardHelpOptions = true,
-        subcommands = {NodeRunCommand.class})
+        subcommands = {
+            NodeRunCommand.class,
+            MemberChangeCommand.Remove.class,
+            MemberChangeCommand.Replace.class,
+            MemberChangeCommand.SetWeight.class,
+            CheckStopCommand.class
+        })
 public final class NodeCommand {}

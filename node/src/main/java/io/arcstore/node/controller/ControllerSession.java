@@ -50,8 +50,8 @@ final class ControllerSession {
                 commitEdit(draft -> changeMembers(draft, change.change()), responder);
             case ControllerRequest.ChangeSettings change ->
                 commitEdit(draft -> AdminEdits.changeSettings(draft, change), responder);
-            case ControllerRequest.Drain drain -> drainProtocol.drain(drain.nodeIds(), responder);
-            case ControllerRequest.Resume _ -> drainProtocol.resume(responder);
+            case ControllerRequest.Drain drain -> drainProtocol.drain(drain, responder);
+            case ControllerRequest.Resume resume -> drainProtocol.resume(resume.epoch(), responder);
             case ControllerRequest.AwaitFences await -> drainProtocol.awaitFences(await.epoch(), responder);
             case ControllerRequest.ConfirmTopology _ ->
                 throw new IllegalArgumentException("the node, not its controller, answers " + request);

@@ -4,6 +4,7 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.ControllerResponse.Blocker;
 import io.arcstore.protocol.Response;
@@ -39,14 +40,21 @@ final class DrainProtocol {
         this.writer = writer;
     }
 
-    void drain(List<String> nodeIds, Consumer<Response> responder) {
-        writer.submit(draft -> closeFences(draft, nodeIds), epoch -> awaitFences(epoch, responder), responder::accept);
+    void drain(ControllerRequest.Drain request, Consumer<Response> responder) {
+        writer.submit(
+                draft -> closeFences(draft, request.epoch(), request.nodeIds()),
+                epoch -> awaitFences(epoch, responder),
+                responder::accept);
     }
 
-    void resume(Consumer<Response> responder) {
+    void resume(long requestEpoch, Consumer<Response> responder) {
         Topology checked = host.getTopology();
         if (!checked.getCluster().isDraining()) {
             commitResume(checked, responder);
+            return;
+        }
+        if (checked.getCluster().updatedEpoch() > requestEpoch) {
+            responder.accept(TopologyWriter.toRefusal(createStaleRequestError(checked, requestEpoch)));
             return;
         }
         new ResumeCheck(host, checked, blockers -> {
@@ -114,7 +122,7 @@ final class DrainProtocol {
         return isAnyNeeded;
     }
 
-    private static void closeFences(TopologyDraft draft, List<String> nodeIds) {
+    private static void closeFences(TopologyDraft draft, long requestEpoch, List<String> nodeIds) {
         if (nodeIds.isEmpty()) {
             throw AdminEdits.createRefusal("nodeIds is empty; expected at least one node to drain");
         }
@@ -125,6 +133,9 @@ final class DrainProtocol {
             throw new ArcstoreException(ErrorCode.UNAVAILABLE, "the last resume is still opening fences");
         }
         draft.addDrainedNodes(nodeIds);
+        if (!draft.isEmpty() && draft.getBase().getCluster().updatedEpoch() > requestEpoch) {
+            throw createStaleRequestError(draft.getBase(), requestEpoch);
+        }
         orderFences(draft);
     }
 
@@ -150,6 +161,14 @@ final class DrainProtocol {
         orderFences(draft);
     }
 
+    private static ArcstoreException createStaleRequestError(Topology topology, long requestEpoch) {
+        return new ArcstoreException(
+                ErrorCode.CONDITION_FAILED,
+                "the request relies on epoch " + requestEpoch
+                        + ", but the members, the settings or the drain state changed in epoch "
+                        + topology.getCluster().updatedEpoch());
+    }
+
     private static ControllerResponse.FenceProgress getProgress(TopologyDraft latest) {
         Topology topology = latest.getBase();
         int fencedArcCount = 0;
@@ -163,7 +182,11 @@ final class DrainProtocol {
         }
         int dataArcCount = topology.getPlacements().size() - 1;
         return new ControllerResponse.FenceProgress(
-                topology.getEpoch(), topology.getCluster().isDraining(), dataArcCount, fencedArcCount, pendingArcIds);
+                topology.getEpoch(),
+                topology.getCluster().drainedNodeIds(),
+                dataArcCount,
+                fencedArcCount,
+                pendingArcIds);
     }
 
     private record Waiter(long deadlineNanos, Consumer<Response> responder) {}

@@ -93,7 +93,8 @@ class DrainTest {
 
     @Test
     void drainOfAnUnknownNodeChangesNothing() {
-        Response response = cluster.call(new ControllerRequest.Drain(List.of("n2", "n9")));
+        Response response =
+                cluster.call(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), List.of("n2", "n9")));
 
         assertThat(response).isEqualTo(Response.Refusal.of(ErrorCode.INVALID_REQUEST, "unknown node n9"));
         assertThat(cluster.getTopology().getEpoch()).isEqualTo(1);
@@ -136,7 +137,8 @@ class DrainTest {
         long checkedEpoch = cluster.getTopology().getEpoch();
         cluster.getTopology().getCluster().members().forEach(m -> cluster.staleEpochs.put(m.id(), checkedEpoch));
 
-        List<Response> responses = cluster.send(new ControllerRequest.Resume());
+        List<Response> responses =
+                cluster.send(new ControllerRequest.Resume(cluster.getTopology().getEpoch()));
         cluster.call(new ControllerRequest.ChangeSettings(1L << 20, null, null));
         cluster.runUntil(() -> !responses.isEmpty());
 
@@ -162,15 +164,34 @@ class DrainTest {
     void resumeCanBeRepeatedAfterAnUnconfirmedCommit() {
         drain("n2");
         cluster.isNextCommitUnconfirmed = true;
-        assertThat(((Response.Refusal) cluster.call(new ControllerRequest.Resume())).code())
+        assertThat(((Response.Refusal) cluster.call(new ControllerRequest.Resume(
+                                cluster.getTopology().getEpoch())))
+                        .code())
                 .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
 
         cluster.failOver();
         assertResumeSucceeds();
     }
 
+    @Test
+    void aDelayedCopyOfADrainOrResumeDoesNotUndoALaterRequest() {
+        ControllerRequest firstDrain = new ControllerRequest.Drain(1, List.of("n2"));
+        cluster.call(firstDrain);
+        ControllerRequest resume =
+                new ControllerRequest.Resume(cluster.getTopology().getEpoch());
+        cluster.call(resume);
+
+        assertThat(((Response.Refusal) cluster.call(firstDrain)).code()).isEqualTo(ErrorCode.CONDITION_FAILED);
+        FenceProgress secondDrain = drain("n5");
+        assertThat(((Response.Refusal) cluster.call(resume)).code()).isEqualTo(ErrorCode.CONDITION_FAILED);
+
+        assertThat(awaitFences(secondDrain).isInForce(List.of("n2"))).isFalse();
+        assertOnlyArcsOfNodeAreFenced("n5");
+    }
+
     private FenceProgress drain(String nodeId) {
-        return (FenceProgress) cluster.call(new ControllerRequest.Drain(List.of(nodeId)));
+        return (FenceProgress)
+                cluster.call(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), List.of(nodeId)));
     }
 
     private FenceProgress awaitFences(FenceProgress previous) {
@@ -178,13 +199,16 @@ class DrainTest {
     }
 
     private List<Blocker> getResumeBlockers() {
-        List<Blocker> blockers = ((ResumeRefused) cluster.call(new ControllerRequest.Resume())).blockers();
+        List<Blocker> blockers = ((ResumeRefused) cluster.call(
+                        new ControllerRequest.Resume(cluster.getTopology().getEpoch())))
+                .blockers();
         assertThat(cluster.getTopology().getCluster().isDraining()).isTrue();
         return blockers;
     }
 
     private void assertResumeSucceeds() {
-        assertThat(cluster.call(new ControllerRequest.Resume()))
+        assertThat(cluster.call(
+                        new ControllerRequest.Resume(cluster.getTopology().getEpoch())))
                 .isInstanceOfSatisfying(FenceProgress.class, progress -> {
                     assertThat(progress.isDraining()).isFalse();
                     assertThat(progress.pendingArcIds()).isEmpty();

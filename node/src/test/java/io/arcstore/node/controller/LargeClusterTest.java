@@ -20,14 +20,19 @@ class LargeClusterTest {
         List<String> drainedIds =
                 IntStream.rangeClosed(1, 250).mapToObj(index -> "n" + 4 * index).toList();
 
-        assertThat(awaitFences(cluster, new ControllerRequest.Drain(drainedIds)))
+        assertThat(awaitFences(
+                        cluster,
+                        new ControllerRequest.Drain(cluster.getTopology().getEpoch(), drainedIds)))
                 .isLessThan(Duration.ofSeconds(5));
         assertThat(cluster.arcs.values())
                 .extracting(arc -> arc.descriptor)
                 .allMatch(arc -> arc.fence().isClosed()
                         == (arc.id() != Arc.CONTROLLER_ID && !Collections.disjoint(arc.owners(), drainedIds)));
 
-        assertThat(awaitFences(cluster, new ControllerRequest.Resume())).isLessThan(Duration.ofSeconds(5));
+        assertThat(awaitFences(
+                        cluster,
+                        new ControllerRequest.Resume(cluster.getTopology().getEpoch())))
+                .isLessThan(Duration.ofSeconds(5));
         assertThat(cluster.arcs.values())
                 .noneMatch(arc -> arc.descriptor.fence().isClosed());
         assertEpochsAreSmall(cluster);
@@ -36,7 +41,7 @@ class LargeClusterTest {
     @Test
     void theNextLeaderOrdersTheFencesThatADrainHadNotOrderedYet() {
         FakeCluster cluster = new FakeCluster(6, 1, 6000);
-        cluster.send(new ControllerRequest.Drain(List.of("n2")));
+        cluster.send(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), List.of("n2")));
         cluster.runUntil(() -> cluster.getTopology().getCluster().isDraining());
 
         cluster.failOver();

@@ -70,17 +70,20 @@ public final class Operator {
     }
 
     public Reply<Response> requestDrain(List<String> nodeIds) {
-        return callController(new ControllerRequest.Drain(nodeIds));
+        return callController(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), nodeIds));
     }
 
     public Reply<Response> requestResume() {
-        return callController(new ControllerRequest.Resume());
+        return callController(new ControllerRequest.Resume(cluster.getTopology().getEpoch()));
     }
 
     /** Repeats a drain until it reports success. */
     public void awaitDrain(List<String> nodeIds) {
         cluster.waitUntil(
-                "the drain succeeds", () -> isComplete(requestDrain(nodeIds).awaitValue(), true));
+                "the drain succeeds",
+                () -> requestDrain(nodeIds).awaitValue() instanceof FenceProgress progress
+                        && progress.isInForce(nodeIds)
+                        && progress.pendingArcIds().isEmpty());
     }
 
     /** Repeats a resume until it is accepted and every fence is open. */
