@@ -1,8 +1,9 @@
 package io.arcstore.client;
 
-import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.Backlog;
 import java.util.List;
+import java.util.Objects;
 
 /** The newest topology of any reachable member, and one report for each of its members. */
 public record ClusterStatus(Topology topology, List<NodeReport> nodes) {
@@ -16,14 +17,12 @@ public record ClusterStatus(Topology topology, List<NodeReport> nodes) {
 
     /** Returns the backlog of the reachable nodes. It is at least 1 for each pending move, split and member removal. */
     public long getBacklogRecords() {
-        long pendingArcCount = topology.getPlacements().stream()
-                .filter(placement -> placement.move() != null || placement.split() != null)
-                .count();
-        long leavingCount = topology.getCluster().members().stream()
-                .filter(Member::isLeaving)
-                .count();
-        return Math.max(
-                pendingArcCount + leavingCount,
-                nodes.stream().mapToLong(NodeReport::getBacklogRecords).sum());
+        return Backlog.compute(
+                        topology,
+                        nodes.stream()
+                                .map(NodeReport::status)
+                                .filter(Objects::nonNull)
+                                .toList())
+                .getTotalRecords();
     }
 }
