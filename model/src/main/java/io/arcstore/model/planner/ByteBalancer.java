@@ -17,6 +17,8 @@ final class ByteBalancer {
     private static final double START_MARGIN = 1.6;
     private static final double SETTLE_MARGIN = 1.2;
     private static final int MAX_PEER_REDUCTION_ROUNDS = 8;
+    /** Bounds the search among nodes that are not peers and deviate in the same direction, which rarely win it. */
+    private static final int MAX_UNRELATED_CANDIDATES = 32;
 
     private final Layout layout;
 
@@ -40,7 +42,7 @@ final class ByteBalancer {
                 && searchTransfers(node, START_MARGIN).hasResult();
     }
 
-    /** Always serves the node that is farthest from its target, and repeats until no unsettled node can improve. */
+    /** Always serves the node with the highest priority, and repeats until no unsettled node can improve. */
     private void settleNodes() {
         int changeCount;
         do {
@@ -48,12 +50,12 @@ final class ByteBalancer {
             List<PlannedNode> candidates = new ArrayList<>(layout.eligibleNodes);
             while (true) {
                 PlannedNode worst = null;
-                double worstDistance = 0;
+                double highestPriority = 0;
                 for (PlannedNode node : candidates) {
-                    double distance = getDistanceFromSettled(node);
-                    if (distance > worstDistance) {
+                    double priority = getPriority(node);
+                    if (priority > highestPriority) {
                         worst = node;
-                        worstDistance = distance;
+                        highestPriority = priority;
                     }
                 }
                 if (worst == null) {
@@ -66,22 +68,32 @@ final class ByteBalancer {
         } while (layout.getChangeCount() != changeCount);
     }
 
-    private static double getDistanceFromSettled(PlannedNode node) {
+    /**
+     * Returns a positive value for an unsettled node. Donors come first: if a receiver filled up from settled nodes,
+     * the remaining donors would have to refill those nodes, and the same bytes would move twice.
+     */
+    private static double getPriority(PlannedNode node) {
         double deviation = node.getDeviation();
-        return Math.max(deviation - TransferSearch.SETTLED_EXCESS, -deviation - TransferSearch.SETTLED_DEFICIT);
+        return deviation > TransferSearch.SETTLED_EXCESS ? 1 + deviation : -deviation - TransferSearch.SETTLED_DEFICIT;
     }
 
     private TransferSearch searchTransfers(PlannedNode node, double margin) {
         TransferSearch search = new TransferSearch(layout, margin);
         boolean isDonor = node.getExcess() > 0;
+        int unrelatedCount = 0;
         for (PlannedNode other : layout.eligibleNodes) {
             PlannedNode donor = isDonor ? node : other;
             PlannedNode receiver = isDonor ? other : node;
-            if (search.isPromising(donor, receiver)) {
-                for (Copyset copyset : donor.copysets) {
-                    if (!copyset.isPinned && copyset.canReplace(donor, receiver)) {
-                        search.offerTransfer(copyset, donor, receiver);
-                    }
+            if (!search.isPromising(donor, receiver)) {
+                continue;
+            }
+            boolean isUnrelated = node.sharedArcCounts[other.index] == 0 && (other.getExcess() > 0) == isDonor;
+            if (isUnrelated && ++unrelatedCount > MAX_UNRELATED_CANDIDATES) {
+                continue;
+            }
+            for (Copyset copyset : donor.copysets) {
+                if (!copyset.isPinned && copyset.canReplace(donor, receiver)) {
+                    search.offerTransfer(copyset, donor, receiver);
                 }
             }
         }

@@ -68,16 +68,23 @@ final class TransferSearch {
         }
         boolean isBatch = canAbsorb(donor, receiver, smallestSize);
         double size = isBatch ? Math.min(copyset.size, getGoalSize(donor, receiver)) : smallestSize;
+        if (best != null && best.rank == Rank.DIRECT && getBenefit(donor, receiver, size) <= best.score * BASE_COST) {
+            return;
+        }
         boolean isWhole = size >= copyset.size || copyset.arcs.size() == 1;
         double cost = getPeerCost(copyset, donor, receiver, isWhole);
         Rank rank = !isBatch ? Rank.CASCADING : isDirect(donor, receiver) ? Rank.DIRECT : Rank.INDIRECT;
-        if (exceedsPeerLimit(layout, copyset, donor, receiver, isWhole)) {
+        double score = isBatch ? getBenefit(donor, receiver, size) / cost : getCascadingScore(donor, receiver, cost);
+        if (isBetter(rank, score) && exceedsPeerLimit(layout, copyset, donor, receiver, isWhole)) {
             rank = Rank.OVER_PEER_LIMIT;
         }
-        double score = isBatch ? getBenefit(donor, receiver, size) / cost : getCascadingScore(donor, receiver, cost);
-        if (best == null || rank.compareTo(best.rank) < 0 || (rank == best.rank && score > best.score)) {
+        if (isBetter(rank, score)) {
             best = new Transfer(copyset, donor, receiver, rank, score, isBatch);
         }
+    }
+
+    private boolean isBetter(Rank rank, double score) {
+        return best == null || rank.compareTo(best.rank) < 0 || (rank == best.rank && score > best.score);
     }
 
     /** Moves at least one replica and returns true, unless no offered transfer was acceptable. */
@@ -108,7 +115,7 @@ final class TransferSearch {
             Layout layout, Copyset copyset, PlannedNode donor, PlannedNode receiver, boolean isWhole) {
         int addedCount = 0;
         for (PlannedNode owner : copyset.owners) {
-            if (owner.index != donor.index && !owner.isEvacuating && receiver.sharedArcCounts[owner.index] == 0) {
+            if (owner.index != donor.index && !owner.isEvacuating && owner.sharedArcCounts[receiver.index] == 0) {
                 addedCount++;
                 if (owner.peerCount >= layout.maxPeerCount && !(isWhole && isOnlyLink(copyset, donor, owner))) {
                     return true;
@@ -128,7 +135,7 @@ final class TransferSearch {
         double cost = 0;
         for (PlannedNode owner : copyset.owners) {
             if (owner.index != donor.index) {
-                if (receiver.sharedArcCounts[owner.index] == 0) {
+                if (owner.sharedArcCounts[receiver.index] == 0) {
                     cost += getPeerPrice(owner) + getPeerPrice(receiver);
                 }
                 if (isWhole && isOnlyLink(copyset, donor, owner)) {
@@ -155,15 +162,19 @@ final class TransferSearch {
                 && (margin == MANDATORY || donor.getExcess() - size >= -SETTLED_DEFICIT * donor.targetSize);
     }
 
-    /** An unsettled node aims at its target size; a settled node offers the rest of its settled range. */
+    /** An unsettled node aims halfway into its settled range; a settled node offers the rest of its settled range. */
     private double getGoalSize(PlannedNode donor, PlannedNode receiver) {
         double supply = donor.getExcess();
         if (supply <= SETTLED_EXCESS * donor.targetSize) {
             supply += SETTLED_DEFICIT * donor.targetSize;
+        } else {
+            supply -= SETTLED_EXCESS / 2 * donor.targetSize;
         }
         double demand = -receiver.getExcess();
         if (demand <= SETTLED_DEFICIT * receiver.targetSize) {
             demand += SETTLED_EXCESS * receiver.targetSize;
+        } else {
+            demand -= SETTLED_DEFICIT / 2 * receiver.targetSize;
         }
         return margin == MANDATORY ? demand : Math.min(supply, demand);
     }

@@ -1,0 +1,96 @@
+package io.arcstore.model.planner;
+
+import static io.arcstore.model.planner.ClusterModel.createLoad;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HotspotPlanningTest {
+    private static final double SELLER_WRITES_PER_SECOND = 10_500;
+    private static final double OTHER_WRITES_PER_SECOND = 24_500;
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @CsvSource({"12,1,4", "24,1,4", "24,3,4", "24,1,7", "24,1,30", "240,3,4"})
+    void noNodeAppliesAThirdOfTheWritesOfASplitRoot(int nodeCount, int zoneCount, int pieceCount) {
+        ClusterModel cluster = createCluster(nodeCount, zoneCount);
+        List<Long> pieceIds = addSeller(cluster, pieceCount);
+
+        cluster.runUntilStable();
+
+        Collection<Double> shares = cluster.sumByNode(id -> pieceIds.contains(id) ? 1.0 / pieceCount : 0)
+                .values();
+        assertThat(shares)
+                .allMatch(share -> share < 1.0 / 3)
+                .filteredOn(share -> share > 0)
+                .hasSizeGreaterThanOrEqualTo(12);
+        assertThat(cluster.getPeerCounts().getMax()).isLessThanOrEqualTo(32);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 7, 30})
+    void noisyRatesDoNotMakePiecesOrLeadersOscillate(int pieceCount) {
+        ClusterModel cluster = createCluster(12, 1);
+        addSeller(cluster, pieceCount);
+        cluster.runUntilStable();
+
+        int lateChangeCount = 0;
+        for (int round = 0; round < 200; round++) {
+            Plan plan = Planner.plan(cluster.getTopology(), PlanInput.ofLoads(cluster.getNoisyLoads(0, 0.2, random)));
+            cluster.completePlan(plan);
+            lateChangeCount +=
+                    round < 100 ? 0 : plan.moves().size() + plan.leaderChanges().size();
+        }
+
+        assertThat(lateChangeCount).isZero();
+    }
+
+    @Test
+    void leadersOfHotPiecesAreSeparatedWhereReplicasCannotBe() {
+        ClusterModel cluster = createCluster(3, 1);
+        List<Long> pieceIds = addSeller(cluster, 3);
+
+        cluster.runUntilStable();
+
+        assertThat(pieceIds)
+                .extracting(id -> cluster.placements.get(id).preferredLeader())
+                .doesNotHaveDuplicates();
+    }
+
+    private ClusterModel createCluster(int nodeCount, int zoneCount) {
+        return new ClusterModel(nodeCount, zoneCount).fillArcs(1e9 * nodeCount, OTHER_WRITES_PER_SECOND, 0.1, random);
+    }
+
+    /** Cuts one root into equal pieces that start on the same owners, and returns their ids. */
+    private static List<Long> addSeller(ClusterModel cluster, int pieceCount) {
+        List<Position> boundaries = IntStream.range(1, pieceCount)
+                .mapToObj(index ->
+                        PositionCodec.encode(Coordinate.parse("sellers/7/orders/" + index), RootDepths.DEFAULT))
+                .collect(Collectors.toCollection(ArrayList::new));
+        Arc arc = cluster.getTopology().getArcIndex().findContaining(boundaries.get(0));
+        long rootHash = boundaries.get(0).getRootHash();
+        boundaries.add(0, Position.fromHash(rootHash));
+        boundaries.add(Position.fromHash(rootHash + 1));
+        List<Long> ids = cluster.replaceArc(
+                arc.id(), ClusterModel.divideInterval(arc.extent().interval(), boundaries));
+        List<Long> pieceIds = ids.subList(1, ids.size() - 1);
+        pieceIds.forEach(
+                id -> cluster.loads.put(id, createLoad(4.5e9 / pieceCount, SELLER_WRITES_PER_SECOND / pieceCount)));
+        return pieceIds;
+    }
+}
