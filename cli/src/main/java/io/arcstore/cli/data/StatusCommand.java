@@ -32,6 +32,8 @@ public final class StatusCommand extends ClientCommand {
             lines.add("Draining: "
                     + String.join(", ", status.topology().getCluster().drainedNodeIds()));
         }
+        summary.resumeBlockers()
+                .forEach(blocker -> lines.add("Resume is blocked by " + blocker.node() + ": " + blocker.reason()));
         summary.awaitedNodesByArc().values().stream()
                 .collect(Collectors.groupingBy(
                         nodeIds -> String.join(", ", nodeIds), TreeMap::new, Collectors.counting()))

@@ -2,6 +2,7 @@ package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.server.gateway.json.ArcFields;
 import io.arcstore.server.gateway.json.ResultFields;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
@@ -16,7 +17,8 @@ final class ClusterEndpoints {
     static List<Endpoint> createEndpoints() {
         return List.of(
                 Endpoint.of(HttpMethod.GET, "/v1/locate/" + Endpoint.COORDINATE, ClusterEndpoints::locateCoordinate),
-                Endpoint.of(HttpMethod.GET, "/v1/status", (client, _) -> getStatus(client)),
+                Endpoint.of(HttpMethod.GET, "/v1/status", ClusterEndpoints::getStatus)
+                        .withQueryNames("arcs"),
                 Endpoint.ofPublic("/health", (_, _) -> CompletableFuture.completedFuture(createProbeReply())),
                 Endpoint.ofPublic("/ready", (client, _) -> checkReadiness(client)));
     }
@@ -26,11 +28,16 @@ final class ClusterEndpoints {
                 .thenApply(location -> Reply.ofJson(writer -> ResultFields.addLocation(writer, location)));
     }
 
-    private static CompletableFuture<Reply> getStatus(ArcstoreClient client) {
+    private static CompletableFuture<Reply> getStatus(ArcstoreClient client, ApiRequest request) {
+        boolean includesArcs = request.getQueryFlag("arcs");
         return client.getStatusAsync()
-                .thenApply(status -> Reply.ofJson(
-                        ESTIMATED_NODE_BYTES * status.nodes().size(),
-                        writer -> ResultFields.addStatus(writer, status)));
+                .thenApply(status ->
+                        Reply.ofJson(ESTIMATED_NODE_BYTES * status.nodes().size(), writer -> {
+                            ResultFields.addStatus(writer, status);
+                            if (includesArcs) {
+                                ArcFields.addArcs(writer, status);
+                            }
+                        }));
     }
 
     /** Omits the cause, which names addresses, because the caller is not authenticated. */

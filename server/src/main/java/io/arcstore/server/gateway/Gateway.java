@@ -70,7 +70,10 @@ public final class Gateway implements AutoCloseable {
     }
 
     static List<Endpoint> createEndpoints() {
-        return Stream.of(DocumentEndpoints.createEndpoints(), ClusterEndpoints.createEndpoints())
+        return Stream.of(
+                        DocumentEndpoints.createEndpoints(),
+                        ClusterEndpoints.createEndpoints(),
+                        StaticEndpoints.createEndpoints())
                 .flatMap(List::stream)
                 .toList();
     }

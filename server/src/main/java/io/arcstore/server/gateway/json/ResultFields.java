@@ -48,6 +48,10 @@ public final class ResultFields {
                 .addStrings("drained_nodes", status.topology().getCluster().drainedNodeIds())
                 .addObjects("nodes", status.nodes(), node -> addNode(writer, node, summary.backlog()))
                 .addObjects(
+                        "resume_blockers",
+                        summary.resumeBlockers(),
+                        blocker -> writer.addString("node", blocker.node()).addString("reason", blocker.reason()))
+                .addObjects(
                         "waiting_arcs",
                         summary.awaitedNodesByArc().entrySet(),
                         arc -> writer.addLong("id", arc.getKey()).addStrings("awaited_nodes", arc.getValue()));

@@ -4,8 +4,10 @@ import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.Arc;
 import io.arcstore.protocol.Backlog;
+import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ResumeBlockers;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,8 +20,10 @@ import java.util.stream.Stream;
  * What follows from the reports of all nodes together.
  *
  * @param awaitedNodesByArc for each arc that cannot elect a leader, the unreachable nodes that it waits for
+ * @param resumeBlockers the nodes that would make a resume fail; empty unless the cluster is draining
  */
-public record StatusSummary(Backlog backlog, Map<Long, Set<String>> awaitedNodesByArc) {
+public record StatusSummary(
+        Backlog backlog, Map<Long, Set<String>> awaitedNodesByArc, List<ControllerResponse.Blocker> resumeBlockers) {
     public static StatusSummary compute(ClusterStatus status) {
         List<Response.NodeStatus> statuses = status.nodes().stream()
                 .map(NodeReport::status)
@@ -32,7 +36,13 @@ public record StatusSummary(Backlog backlog, Map<Long, Set<String>> awaitedNodes
                 .forEach(replica -> awaitedNodes
                         .computeIfAbsent(replica.arc().id(), _ -> new TreeSet<>())
                         .addAll(replica.awaitedNodes()));
-        return new StatusSummary(Backlog.compute(status.topology(), statuses), awaitedNodes);
+        Backlog backlog = Backlog.compute(status.topology(), statuses);
+        return new StatusSummary(
+                backlog,
+                awaitedNodes,
+                status.isDraining()
+                        ? ResumeBlockers.findNodeBlockers(status.topology(), statuses, backlog)
+                        : List.of());
     }
 
     public static long countReplicas(NodeReport node) {
@@ -45,9 +55,12 @@ public record StatusSummary(Backlog backlog, Map<Long, Set<String>> awaitedNodes
                 .count();
     }
 
-    /** Counts the replicas that do not vote yet, that of the controller included. */
+    /** Counts the replicas that do not vote yet: also that of the controller, but none that a move is copying. */
     public static long countRecoveringReplicas(NodeReport node) {
-        return node.getReplicas().stream().filter(replica -> !replica.isVoter()).count();
+        return node.getReplicas().stream()
+                .filter(replica -> !replica.isVoter()
+                        && replica.arc().owners().contains(node.member().id()))
+                .count();
     }
 
     private static Stream<ReplicaStatus> streamDataReplicas(NodeReport node) {

@@ -1,0 +1,141 @@
+package io.arcstore.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.Location;
+import io.arcstore.client.NodeReport;
+import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Member;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Topology;
+import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.routing.Document;
+import io.arcstore.routing.Operation;
+import io.arcstore.routing.Page;
+import io.arcstore.routing.SubringResult;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A gateway on an ephemeral loopback port, whose client records its calls and returns fixed results. */
+final class GatewayFixture implements AutoCloseable {
+    static final String TOKEN = "test-token";
+    static final String DOCUMENT = " {\"b\": 1.50,\n\"b\":\"\\u00e9é\"} ";
+
+    final List<List<Object>> calls = Collections.synchronizedList(new ArrayList<>());
+
+    /** Every call of the client completes when, and fails as, this future does. */
+    volatile CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
+
+    final Gateway gateway;
+    private final HttpClient http =
+            HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+
+    GatewayFixture() throws IOException {
+        this(Duration.ofMinutes(1), 64 << 20);
+    }
+
+    GatewayFixture(Duration stallTimeout, long maxBufferedBytes) throws IOException {
+        InvocationHandler handler = (proxy, method, arguments) -> {
+            if (method.isDefault()) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+            }
+            calls.add(arguments == null ? List.of() : Arrays.asList(arguments));
+            return completion.thenApply(_ -> createResult(method.getName()));
+        };
+        ArcstoreClient client = (ArcstoreClient)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ArcstoreClient.class}, handler);
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        gateway = new Gateway(new GatewayOptions(address, 1, stallTimeout, maxBufferedBytes), client, TOKEN);
+    }
+
+    /** Sends a request with the token. {@code headers} alternates names and values, and can replace the token. */
+    HttpResponse<String> sendRequest(String method, String path, String body, String... headers) throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(gateway.getUrl() + path))
+                .timeout(Duration.ofMinutes(1))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .header("Authorization", "Bearer " + TOKEN);
+        for (int index = 0; index < headers.length; index += 2) {
+            request.setHeader(headers[index], headers[index + 1]);
+        }
+        return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    /** Returns a request head with the token. */
+    static String formatHead(String methodAndTarget, String... headers) {
+        return methodAndTarget + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + TOKEN + "\r\n"
+                + Arrays.stream(headers).map(header -> header + "\r\n").collect(Collectors.joining()) + "\r\n";
+    }
+
+    Socket openSocket(String initialText) throws IOException {
+        Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), URI.create(gateway.getUrl()).getPort());
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(initialText.getBytes(UTF_8));
+        return socket;
+    }
+
+    /** Sends {@code text}, closes the output, and returns everything that the gateway sends. */
+    String exchangeText(String text) throws IOException {
+        try (Socket socket = openSocket(text)) {
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    List<Operation> getLastBatch() {
+        return (List<Operation>) calls.getLast().getFirst();
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+        gateway.close();
+    }
+
+    private static Object createResult(String methodName) {
+        List<Member> members = IntStream.rangeClosed(1, 3)
+                .mapToObj(number -> new Member("n" + number, "node" + number + ":1", "z1", "m" + number, 1, false))
+                .toList();
+        Topology topology = Topology.create(InitialPlacement.create("test", ClusterSettings.DEFAULT, members));
+        Position position = PositionCodec.encode(Coordinate.parse("users/1/profile"), RootDepths.DEFAULT);
+        Document document = new Document(new StoredDocument(position, 41, DOCUMENT.getBytes(UTF_8)));
+        return switch (methodName) {
+            case "readAsync" ->
+                new Page(1, List.of("n1", "n2"), List.of(new SubringResult("profile", List.of(document), null)));
+            case "batchAsync" -> 42L;
+            case "locateAsync" ->
+                new Location(1, List.of(new Location.ArcLocation(7, "n1", List.of("n1", "n2", "n3"))));
+            case "fetchTopologyAsync" -> topology;
+            case "getStatusAsync" ->
+                new ClusterStatus(
+                        topology,
+                        members.stream()
+                                .map(member -> new NodeReport(member, null))
+                                .toList());
+            default -> throw new UnsupportedOperationException(methodName);
+        };
+    }
+}

@@ -1,0 +1,148 @@
+package io.arcstore.server.gateway;
+
+import static io.arcstore.server.gateway.GatewayFixture.formatHead;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(90)
+class HttpConnectionTest {
+    private static final String PUT = "PUT /v1/documents/a/b";
+
+    @AutoClose
+    private final GatewayFixture fixture = new GatewayFixture();
+
+    HttpConnectionTest() throws IOException {}
+
+    @Test
+    void everyApiRouteRefusesAMissingOrWrongToken() throws Exception {
+        List<Endpoint> endpoints = Gateway.createEndpoints().stream()
+                .filter(endpoint -> endpoint.path().startsWith("/v1/"))
+                .toList();
+        assertThat(endpoints).isNotEmpty();
+        for (Endpoint endpoint : endpoints) {
+            String head = formatHead(endpoint.method() + " " + endpoint.path().replace(Endpoint.COORDINATE, "a/b"));
+            assertThat(fixture.exchangeText(head.replace("Authorization", "X-Other")))
+                    .startsWith("HTTP/1.1 401");
+            assertThat(fixture.exchangeText(head.replace(GatewayFixture.TOKEN, "other")))
+                    .startsWith("HTTP/1.1 401");
+        }
+        assertThat(fixture.calls).isEmpty();
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrder() throws Exception {
+        fixture.completion = new CompletableFuture<>();
+        String requests = formatHead(PUT, "Content-Length: 1") + "1" + formatHead("PUT /missing", "Content-Length: 2")
+                + "{}" + formatHead("GET /v1/documents/a/b");
+        try (Socket socket = fixture.openSocket(requests.repeat(100))) {
+            socket.shutdownOutput();
+            awaitFirstCall();
+            fixture.completion.complete(null);
+            String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
+            assertThat(Pattern.compile("ETag: \"4.\"|NOT_FOUND")
+                            .matcher(responses)
+                            .results()
+                            .map(match -> match.group())
+                            .collect(Collectors.joining()))
+                    .isEqualTo("ETag: \"42\"NOT_FOUNDETag: \"41\"".repeat(100));
+        }
+    }
+
+    @Test
+    void truncatedBodyIsNotStoredEvenIfItsPrefixIsValidJson() throws Exception {
+        assertThat(fixture.exchangeText(formatHead(PUT, "Content-Length: 5") + "123"))
+                .startsWith("HTTP/1.1 400")
+                .contains("truncated after 3 bytes");
+        assertThat(fixture.exchangeText(formatHead(PUT, "Transfer-Encoding: chunked") + "3\r\n123\r\n"))
+                .startsWith("HTTP/1.1 400")
+                .contains("truncated after 3 bytes");
+        assertThat(fixture.exchangeText(formatHead(PUT, "Transfer-Encoding: chunked") + "3\r\n123\r\nzz\r\n"))
+                .startsWith("HTTP/1.1 400")
+                .contains("malformed");
+        assertThat(fixture.calls).isEmpty();
+    }
+
+    @Test
+    void stalledBodyIsRefusedAfterTheTimeout() throws Exception {
+        try (GatewayFixture shortTimeout = new GatewayFixture(Duration.ofMillis(200), 1 << 20);
+                Socket socket = shortTimeout.openSocket(formatHead(PUT, "Content-Length: 5") + "123")) {
+            assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("no data arrived for 200 ms");
+            assertThat(shortTimeout.calls).isEmpty();
+        }
+    }
+
+    @Test
+    void chunkedBodyIsJoinedAndLimited() throws Exception {
+        String head = formatHead(PUT, "Transfer-Encoding: chunked");
+        String chunk = "100000\r\n" + "1".repeat(1 << 20) + "\r\n";
+        assertThat(fixture.exchangeText(head + chunk.repeat(5) + "0\r\n\r\n")).startsWith("HTTP/1.1 413");
+        assertThat(fixture.calls).isEmpty();
+        assertThat(fixture.exchangeText(head + "2\r\n[1\r\n1\r\n]\r\n0\r\n\r\n"))
+                .startsWith("HTTP/1.1 200");
+        assertThat(fixture.getLastBatch().getFirst().json()).asString(UTF_8).isEqualTo("[1]");
+    }
+
+    @Test
+    void continueIsSentOnlyForAnAcceptableRequest() throws Exception {
+        assertThat(fixture.exchangeText(formatHead(PUT, "Expect: 100-continue", "Content-Length: 1") + "1"))
+                .startsWith("HTTP/1.1 100")
+                .contains("HTTP/1.1 200");
+        assertThat(fixture.exchangeText(formatHead(PUT, "Expect: 100-continue", "Content-Length: 9999999999")))
+                .startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void malformedHeadsGetAJsonError() throws Exception {
+        assertThat(fixture.exchangeText("hello\r\n\r\n"))
+                .startsWith("HTTP/1.1 400")
+                .contains("INVALID_REQUEST");
+        assertThat(fixture.exchangeText(formatHead(PUT, "Content-Length: x"))).startsWith("HTTP/1.1 400");
+        assertThat(fixture.exchangeText(formatHead(PUT + "c".repeat(20_000)))).startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void bufferLimitRefusesRequestsAndIsReleasedAfterwards() throws Exception {
+        try (GatewayFixture small = new GatewayFixture(Duration.ofMinutes(1), 1000)) {
+            for (int round = 0; round < 20; round++) {
+                assertThat(small.sendRequest("PUT", "/v1/documents/a/b", "1".repeat(1001))
+                                .statusCode())
+                        .isEqualTo(429);
+                assertThat(small.exchangeText(formatHead(PUT, "Content-Length: 999") + "1".repeat(900)))
+                        .startsWith("HTTP/1.1 400");
+                assertThat(small.sendRequest("PUT", "/v1/documents/a/b", "1".repeat(1000))
+                                .statusCode())
+                        .isEqualTo(200);
+            }
+        }
+    }
+
+    @Test
+    void portInUseIsNamedInTheError() {
+        InetSocketAddress address = new InetSocketAddress(
+                InetAddress.getLoopbackAddress(),
+                URI.create(fixture.gateway.getUrl()).getPort());
+        assertThatThrownBy(() -> new Gateway(GatewayOptions.of(address, 1), null, "token"))
+                .hasMessageContainingAll("cannot listen on", ":" + address.getPort());
+    }
+
+    private void awaitFirstCall() throws InterruptedException {
+        while (fixture.calls.isEmpty()) {
+            Thread.sleep(1);
+        }
+    }
+}

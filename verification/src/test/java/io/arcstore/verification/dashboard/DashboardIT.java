@@ -1,0 +1,137 @@
+package io.arcstore.verification.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.arcstore.server.gateway.Gateway;
+import io.arcstore.server.gateway.GatewayOptions;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Drives the dashboard in headless Chromium. It is skipped unless {@code chromium} and {@code chromedriver} are on PATH. */
+@Timeout(120)
+class DashboardIT {
+    private static final String TOKEN = "test-token";
+
+    private ChromeDriver browser;
+    private Gateway gateway;
+
+    @BeforeEach
+    void startBrowser() {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(findExecutable("chromium"))
+                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--disable-dev-shm-usage")
+                .addArguments("--no-first-run", "--disable-sync", "--window-size=1440,1300")
+                .addArguments("--disable-background-networking", "--disable-component-update")
+                .addArguments("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox"); // Chromium does not start as root otherwise.
+        }
+        browser = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(findExecutable("chromedriver"))
+                        .build(),
+                options);
+    }
+
+    @AfterEach
+    void stopBrowserAndGateway() {
+        if (browser != null) {
+            browser.quit();
+        }
+        if (gateway != null) {
+            gateway.close();
+        }
+    }
+
+    @Test
+    void showsTheProblemsOfALargeClusterFirst() throws Exception {
+        openDashboard("", "{\"name\": \"Shopper 8812\", \"id\": 12345678901234567890}");
+        submitText("token", "wrong-token");
+        awaitText("#error", "UNAUTHENTICATED");
+        assertThat(getTexts(".tile")).isEmpty();
+
+        submitText("token", TOKEN);
+        awaitText("#summary", "259 of 260");
+        assertThat(getTexts(".tile")).hasSize(SyntheticCluster.NODE_COUNT);
+        assertThat(getTexts("#nodes td:first-child"))
+                .hasSize(SyntheticCluster.NODE_COUNT)
+                .startsWith(SyntheticCluster.UNREACHABLE_NODE, SyntheticCluster.STALE_NODE);
+        assertThat(getTexts("#blockers td"))
+                .contains(SyntheticCluster.UNREACHABLE_NODE, "on epoch 411; expected epoch 412");
+        assertThat(getTexts("#moves progress")).isNotEmpty();
+        assertThat(browser.executeScript("return document.documentElement.scrollWidth > innerWidth"))
+                .isEqualTo(false);
+
+        submitText("coordinate", "users/8812/profile");
+        awaitText("#document", "12345678901234567890");
+        awaitText("#hot tr:first-child td:nth-child(4)", "[1-9]");
+        assertThat(getTexts("#hot td")).startsWith(SyntheticCluster.GIANT_ROOT);
+        Files.write(Path.of("target", "dashboard.png"), browser.getScreenshotAs(OutputType.BYTES));
+
+        submitText("filter", "behind");
+        assertThat(getTexts("#nodes td:first-child")).containsExactly(SyntheticCluster.STALE_NODE);
+    }
+
+    @Test
+    void showsStoredMarkupAsText() throws Exception {
+        openDashboard("<i>zone</i>", "\"</pre><i>document</i>\"");
+        submitText("token", TOKEN);
+        awaitText("#zones", "<i>zone</i>");
+        submitText("coordinate", "users/<i>?#%");
+        awaitText("#document", "</pre><i>document</i>");
+        assertThat(getTexts("i")).isEmpty();
+    }
+
+    private void openDashboard(String zonePrefix, String document) throws IOException {
+        gateway = new Gateway(
+                GatewayOptions.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1),
+                SyntheticCluster.createClient(zonePrefix, document),
+                TOKEN);
+        browser.get(gateway.getUrl());
+    }
+
+    private void submitText(String inputId, String text) {
+        browser.findElement(By.id(inputId)).sendKeys(text, Keys.ENTER);
+    }
+
+    /** Reads in one script, because each poll replaces the elements. */
+    @SuppressWarnings("unchecked")
+    private List<String> getTexts(String selector) {
+        return (List<String>) browser.executeScript(
+                "return [...document.querySelectorAll(arguments[0])].map(element => element.textContent)", selector);
+    }
+
+    private void awaitText(String selector, String pattern) throws InterruptedException {
+        while (getTexts(selector).stream().noneMatch(Pattern.compile(pattern).asPredicate())) {
+            Thread.sleep(20);
+        }
+    }
+
+    private static File findExecutable(String name) {
+        Optional<File> executable = Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+                .map(directory -> new File(directory, name))
+                .filter(File::canExecute)
+                .findFirst();
+        assumeTrue(executable.isPresent(), name + " is not on PATH");
+        return executable.orElseThrow();
+    }
+}
