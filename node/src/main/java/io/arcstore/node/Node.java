@@ -11,6 +11,7 @@ import io.arcstore.node.core.Outbox;
 import io.arcstore.node.core.PeerCalls;
 import io.arcstore.node.core.PeerMonitor;
 import io.arcstore.node.core.TopologyCache;
+import io.arcstore.node.crossarc.CrossArcService;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadService;
@@ -43,6 +44,7 @@ import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
 import io.arcstore.protocol.PeerMessage.TopologyQuery;
 import io.arcstore.protocol.PeerMessage.TopologyUpdate;
+import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
@@ -69,6 +71,7 @@ public final class Node implements NodeEndpoint {
     private final ReadConfirmer confirmer;
     private final ReadService reads;
     private final WriteService writes;
+    private final CrossArcService crossArc;
     private final TopologyService topologyService;
     private final StatusCollector statusCollector;
     private final ControllerGateway controller;
@@ -88,7 +91,7 @@ public final class Node implements NodeEndpoint {
         TopologyCache topology = new TopologyCache(store, ports.transport());
         Outbox outbox = new Outbox(ports, topology, counters, flushTask);
         PeerMonitor peers = new PeerMonitor(scheduler, outbox, options.demotionNanos());
-        PeerCalls calls = new PeerCalls(nodeId, ports, outbox, this::onRequest);
+        PeerCalls calls = new PeerCalls(nodeId, ports, outbox, this::onPeerRequest);
         context = new NodeContext(
                 nodeId,
                 options,
@@ -106,13 +109,9 @@ public final class Node implements NodeEndpoint {
         snapshotSender = new SnapshotSender(context, replicas);
         snapshotReceiver = new SnapshotReceiver(context, replicas);
         confirmer = new ReadConfirmer(context);
-        reads = new ReadService(
-                context,
-                replicas,
-                confirmer,
-                new ArcScanner(context),
-                (read, responder) ->
-                        responder.accept(Response.Refusal.of(ErrorCode.UNAVAILABLE, "the read spans arcs")));
+        ArcScanner scanner = new ArcScanner(context);
+        crossArc = new CrossArcService(context, replicas, confirmer, scanner);
+        reads = new ReadService(context, replicas, confirmer, scanner, crossArc::coordinateRead);
         writes = new WriteService(context, replicas);
         topologyService = new TopologyService(context, replicas);
         statusCollector = new StatusCollector(context, replicas, snapshotSender, snapshotReceiver);
@@ -154,6 +153,8 @@ public final class Node implements NodeEndpoint {
                 replicas.declareNodesLost(declare.nodeIds());
                 responder.accept(new Response.Done());
             }
+            case PieceRequest ignored ->
+                responder.accept(Response.Refusal.of(ErrorCode.FORBIDDEN, "only nodes may call the pieces of a root"));
             case ControllerRequest controllerRequest -> controller.onRequest(controllerRequest, responder);
         }
     }
@@ -175,6 +176,7 @@ public final class Node implements NodeEndpoint {
         if (isRunning) {
             context.peers().onDisconnected(peerId);
             confirmer.onDisconnected(peerId);
+            crossArc.onPeerDisconnected(peerId);
             context.calls().onDisconnected(peerId);
         }
     }
@@ -210,6 +212,14 @@ public final class Node implements NodeEndpoint {
     /** Returns the host of the controller, through which the simulator commits its own orders. */
     public ControllerHost getControllerHost() {
         return controller;
+    }
+
+    private void onPeerRequest(Request request, Consumer<Response> responder) {
+        if (request instanceof PieceRequest pieceRequest) {
+            crossArc.onPieceRequest(pieceRequest, responder);
+        } else {
+            onRequest(request, responder);
+        }
     }
 
     private void onPeerMessage(String peerId, PeerMessage message) {
@@ -288,6 +298,7 @@ public final class Node implements NodeEndpoint {
         @Override
         public void onReplicaChanged(ArcReplica replica) {
             controller.onArcChanged(replica.getArcId());
+            crossArc.onArcChanged(replica.getArcId());
         }
     }
 }

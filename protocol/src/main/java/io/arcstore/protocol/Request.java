@@ -15,7 +15,8 @@ public sealed interface Request
                 Request.Initialize,
                 Request.DeclareNodesLost,
                 ControllerRequest,
-                Request.DescribeNode {
+                Request.DescribeNode,
+                PieceRequest {
     /**
      * One linearizable snapshot of several scans; any voting owner answers with a {@link Response.ReadResult}.
      *

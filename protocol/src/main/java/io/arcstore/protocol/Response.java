@@ -17,7 +17,9 @@ public sealed interface Response
                 Response.NodeStatus,
                 Response.Done,
                 ControllerResponse,
-                Response.NodeDescription {
+                Response.NodeDescription,
+                Response.PieceResult,
+                Response.VoteResult {
     /** Returns this response as a {@code type}, or throws a {@link Refusal} as an {@link ArcstoreException}. */
     default <T extends Response> T requireType(Class<T> type) {
         if (this instanceof Refusal refusal) {
@@ -79,4 +81,9 @@ public sealed interface Response
 
     /** The configuration of a node. {@code clusterId} is null before it belongs to a cluster. */
     record NodeDescription(Member member, @Nullable String clusterId) implements Response {}
+    /** The part of one piece in a read. {@code lastVersion} changes with every write that its arc applies. */
+    record PieceResult(long lastVersion, List<String> nodes, List<ScanResult> results) implements Response {}
+
+    /** The piece is prepared. */
+    record VoteResult(Vote vote) implements Response {}
 }

@@ -137,16 +137,7 @@ public final class ReadService {
 
         @Override
         protected void onFailed(ErrorCode code, String reason) {
-            responder.accept(
-                    code == ErrorCode.OVERLOADED
-                            ? refusals.createOverloaded(read.arcId())
-                            : refusals.create(
-                                    read.arcId(),
-                                    read.root(),
-                                    new Outcome.Refused(
-                                            code,
-                                            "node " + context.nodeId() + " " + reason + " arc " + read.arcId(),
-                                            false)));
+            responder.accept(refusals.createWithReason(read.arcId(), read.root(), code, reason));
         }
 
         private void respond(ArcStateMachine machine, List<ScanResult> results) {

@@ -26,11 +26,15 @@ public final class Refusals {
     }
 
     public Response.Refusal createNotOwner(long arcId, @Nullable Position root, String reason) {
-        return create(
-                arcId,
-                root,
-                new Outcome.Refused(
-                        ErrorCode.NOT_OWNER, "node " + context.nodeId() + " " + reason + " arc " + arcId, false));
+        return createWithReason(arcId, root, ErrorCode.NOT_OWNER, reason);
+    }
+
+    /** {@code reason} is the text between the node and the arc in the message. */
+    public Response.Refusal createWithReason(long arcId, @Nullable Position root, ErrorCode code, String reason) {
+        String message = "node " + context.nodeId() + " " + reason + " arc " + arcId;
+        return code == ErrorCode.OVERLOADED
+                ? createOverloaded(arcId)
+                : create(arcId, root, new Outcome.Refused(code, message, false));
     }
 
     public Response.Refusal createOverloaded(long arcId) {

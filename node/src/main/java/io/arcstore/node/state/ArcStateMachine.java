@@ -132,9 +132,9 @@ public final class ArcStateMachine {
                     apply.write().isCrossArc() ? List.of() : apply.write().mutations(), arc.extent());
         } else if (command instanceof PrepareTransaction prepare) {
             workingSet.require(prepare.mutations(), arc.extent());
-        } else if (command instanceof DecideTransaction
-                && getTransactions().coordinated() instanceof Transactions.Coordinated open) {
-            workingSet.require(open.write().mutations(), arc.extent());
+        } else if (command instanceof DecideTransaction) {
+            Transactions.Coordinated open = getTransactions().coordinated();
+            workingSet.require(open == null ? List.of() : open.write().mutations(), arc.extent());
         } else if (command instanceof SplitArc splitArc
                 && splitArc.split() instanceof Split.StripeSplit split
                 && !SplitExtents.getStripedCollection(arc.extent(), split).isEmpty()) {

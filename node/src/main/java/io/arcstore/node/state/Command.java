@@ -1,5 +1,6 @@
 package io.arcstore.node.state;
 
+import io.arcstore.model.Extent;
 import io.arcstore.model.Fence;
 import io.arcstore.model.Split;
 import io.arcstore.protocol.Mutation;
@@ -25,13 +26,13 @@ public sealed interface Command {
     record SplitArc(Split split, Voter leader) implements Command {}
 
     /** On a participant: evaluates its part of a transaction, and locks the root until {@link FinishTransaction}. */
-    record PrepareTransaction(TransactionId id, List<Mutation> mutations) implements Command {}
+    record PrepareTransaction(TransactionId id, Extent extent, List<Mutation> mutations) implements Command {}
 
     /** On the home arc: evaluates its own part and decides, given the combined vote of the participants. */
     record DecideTransaction(TransactionId id, long timeMillis, Vote vote) implements Command {}
 
     /** On a participant: applies its part with {@code version}, or discards it if that is 0. */
-    record FinishTransaction(TransactionId id, long version) implements Command {}
+    record FinishTransaction(TransactionId id, Extent extent, long version) implements Command {}
 
     /** On the home arc: closes the transaction, after every participant has finished. */
     record ForgetTransaction(TransactionId id) implements Command {}

@@ -42,6 +42,9 @@ final class TransactionRules {
     }
 
     Outcome prepare(PrepareTransaction prepare, WorkingSet workingSet) {
+        if (!machine.getArc().extent().equals(prepare.extent())) {
+            return createSplitRefusal();
+        }
         Prepared prepared = transactions.prepared();
         if (prepared != null && prepared.id().equals(prepare.id())) {
             return new Outcome.Voted(prepared.vote());
@@ -83,6 +86,9 @@ final class TransactionRules {
     }
 
     Outcome finish(FinishTransaction finish, WorkingSet workingSet) {
+        if (!machine.getArc().extent().equals(finish.extent())) {
+            return createSplitRefusal();
+        }
         if (transactions.isFinished(finish.id())) {
             return new Outcome.Completed();
         }
@@ -103,6 +109,12 @@ final class TransactionRules {
             setCoordinated(null);
         }
         return new Outcome.Completed();
+    }
+
+    /** The coordinator must also reach the pieces that were split from this arc. */
+    private Outcome createSplitRefusal() {
+        return new Outcome.Refused(
+                ErrorCode.STALE_EPOCH, "arc " + machine.getArc().id() + " has been split", false);
     }
 
     private void setCoordinated(@Nullable Coordinated coordinated) {

@@ -39,6 +39,7 @@ public final class WorkingSet {
     private @Nullable Position lastPosition;
 
     /** {@code json} is null if the document is absent, if only its version is needed, or if the memory limit was reached. */
+    @SuppressWarnings("ArrayRecordComponent")
     record Document(long version, byte @Nullable [] json) {
         static Document of(@Nullable StoredDocument stored) {
             return stored == null ? ABSENT : new Document(stored.version(), stored.json());

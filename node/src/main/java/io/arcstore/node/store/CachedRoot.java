@@ -137,7 +137,7 @@ final class CachedRoot {
     }
 
     private static long getCachedBytes(StoredDocument document) {
-        return document.getByteCount() + DOCUMENT_OVERHEAD_BYTES;
+        return (long) document.getByteCount() + DOCUMENT_OVERHEAD_BYTES;
     }
 
     /** Answers as if nothing existed outside the cached intervals, and records when that was relied on. */

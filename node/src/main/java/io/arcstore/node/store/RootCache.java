@@ -101,6 +101,7 @@ final class RootCache {
         return rootHash + keyspace.cacheId() * (Stripe.MAX_COUNT + 1) + keyspace.lane();
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private static boolean isSameObject(@Nullable Object first, Object second) {
         return first == second;
     }

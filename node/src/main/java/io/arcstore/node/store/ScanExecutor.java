@@ -39,6 +39,11 @@ public final class ScanExecutor {
         return new ScanExecutor(view, lane, maxBytes, null).run(scans);
     }
 
+    /** Returns how much of the byte limit of a read {@code document} takes. */
+    public static long getReplyBytes(StoredDocument document) {
+        return (long) document.getByteCount() + DOCUMENT_OVERHEAD_BYTES;
+    }
+
     List<ScanResult> run(List<Scan> scans) {
         List<ScanResult> results = new ArrayList<>(scans.size());
         for (Scan scan : scans) {
@@ -101,7 +106,7 @@ public final class ScanExecutor {
     }
 
     private StoredDocument countBytes(StoredDocument document) {
-        remainingBytes -= document.getByteCount() + DOCUMENT_OVERHEAD_BYTES;
+        remainingBytes -= getReplyBytes(document);
         return document;
     }
 

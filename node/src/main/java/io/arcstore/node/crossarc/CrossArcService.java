@@ -1,0 +1,58 @@
+package io.arcstore.node.crossarc;
+
+import io.arcstore.model.Extent;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.read.ArcScanner;
+import io.arcstore.node.read.ReadConfirmer;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.state.Command;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.TransactionId;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The entry points of this package: one node's parts as coordinator and as piece. */
+public final class CrossArcService {
+    private final PieceRouter router;
+    private final PieceReader pieceReader;
+    private final Participant participant;
+    private final ReadCoordinator reads;
+    private final TransactionCoordinator transactions;
+
+    public CrossArcService(NodeContext context, ReplicaSet replicas, ReadConfirmer confirmer, ArcScanner scanner) {
+        router = new PieceRouter(context);
+        pieceReader = new PieceReader(context, replicas, confirmer, scanner);
+        participant = new Participant(context, replicas);
+        reads = new ReadCoordinator(context, router);
+        transactions = new TransactionCoordinator(context, replicas, router);
+    }
+
+    /** Serves a client's read that spans the pieces of its root. */
+    public void coordinateRead(Request.Read read, Consumer<Response> responder) {
+        reads.onRead(read, responder);
+    }
+
+    public void onPieceRequest(PieceRequest request, Consumer<Response> responder) {
+        switch (request) {
+            case PieceRequest.ReadPiece read -> pieceReader.onRead(read, responder);
+            case PieceRequest.PreparePiece(long arcId, Extent extent, TransactionId id, List<Mutation> mutations) ->
+                participant.proposeStep(
+                        arcId, id.root(), new Command.PrepareTransaction(id, extent, mutations), responder);
+            case PieceRequest.FinishPiece(long arcId, Extent extent, TransactionId id, long version) ->
+                participant.proposeStep(
+                        arcId, id.root(), new Command.FinishTransaction(id, extent, version), responder);
+        }
+    }
+
+    /** Reports a new leadership or an applied transaction step. */
+    public void onArcChanged(long arcId) {
+        transactions.onArcChanged(arcId);
+    }
+
+    public void onPeerDisconnected(String peerId) {
+        router.onPeerDisconnected(peerId);
+    }
+}

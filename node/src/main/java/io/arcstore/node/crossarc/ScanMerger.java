@@ -1,0 +1,103 @@
+package io.arcstore.node.crossarc;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.store.ScanExecutor;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the results of one scan over the pieces of a root, and asks for only as many pieces as its limit needs. */
+final class ScanMerger {
+    private final Scan scan;
+    private final Comparator<Position> order;
+
+    /** In the order in which the scan enters them. */
+    private final Deque<Arc> unreadPieces;
+
+    private final List<StoredDocument> documents = new ArrayList<>();
+
+    /** The earliest point after which a piece has documents that it did not return. */
+    private @Nullable Position truncation;
+
+    private int stepCount;
+
+    ScanMerger(Scan scan, List<Arc> pieces) {
+        this.scan = scan;
+        this.order = scan.isDescending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
+        this.unreadPieces = pieces.stream()
+                .filter(piece -> piece.extent().overlaps(scan.interval()))
+                .sorted(Comparator.comparing(this::getEntryPoint, order))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+    }
+
+    /** Returns the pieces to read next, or none if the result is known. Steps grow, so that empty pieces cost few of them. */
+    List<Arc> takeNextPieces() {
+        List<Arc> next = new ArrayList<>();
+        if (unreadPieces.isEmpty()) {
+            return next;
+        }
+        Position entryPoint = getEntryPoint(unreadPieces.getFirst());
+        if ((truncation != null && order.compare(truncation, entryPoint) <= 0)
+                || countBefore(entryPoint) > scan.limit()) {
+            return next;
+        }
+        while (!unreadPieces.isEmpty()
+                && (next.size() < stepCount
+                        || getEntryPoint(unreadPieces.getFirst()).equals(entryPoint))) {
+            next.add(unreadPieces.removeFirst());
+        }
+        stepCount++;
+        return next;
+    }
+
+    Scan clipScan(Arc piece) {
+        return scan.withInterval(scan.interval().intersect(piece.extent().interval()));
+    }
+
+    void addResult(Arc piece, ScanResult result) {
+        documents.addAll(result.documents());
+        if (result.hasMore()) {
+            Position end = result.documents().isEmpty()
+                    ? getEntryPoint(piece)
+                    : getStartPoint(
+                            scan.continueAfter(result.documents().getLast().position()));
+            if (truncation == null || order.compare(end, truncation) < 0) {
+                truncation = end;
+            }
+        }
+    }
+
+    /** Returns the result, which stops at the first document that starts after {@code maxBytes}. */
+    ScanResult createResult(long maxBytes) {
+        documents.sort(Comparator.comparing(StoredDocument::position, order));
+        int maxCount = Math.min(scan.limit(), truncation == null ? documents.size() : countBefore(truncation));
+        int count = 0;
+        for (long byteCount = 0; count < maxCount && byteCount < maxBytes; count++) {
+            byteCount += ScanExecutor.getReplyBytes(documents.get(count));
+        }
+        return new ScanResult(List.copyOf(documents.subList(0, count)), truncation != null || count < documents.size());
+    }
+
+    /** Counts the documents that the scan passes before it reaches the boundary {@code point}. */
+    private int countBefore(Position point) {
+        return (int) documents.stream()
+                .filter(document -> document.position().isBefore(point) != scan.isDescending())
+                .count();
+    }
+
+    private Position getEntryPoint(Arc piece) {
+        return getStartPoint(clipScan(piece));
+    }
+
+    private static Position getStartPoint(Scan part) {
+        return part.isDescending() ? part.interval().end() : part.interval().start();
+    }
+}

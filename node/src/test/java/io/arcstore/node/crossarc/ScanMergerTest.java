@@ -1,0 +1,112 @@
+package io.arcstore.node.crossarc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Stripe;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ScanMergerTest {
+    private static final RootDepths DEPTHS = RootDepths.DEFAULT;
+    private static final Position ORDERS = encodePath("sellers/7/orders");
+
+    @Test
+    void mergedResultIsAPrefixOfTheUnsplitResult() {
+        for (int seed = 0; seed < 3000; seed++) {
+            Random random = new Random(seed);
+            List<StoredDocument> documents = createOrders(random.ints(random.nextInt(40), 0, 100));
+            Scan scan = new Scan(
+                    new Interval(encodeOrder(random.nextInt(50)), encodeOrder(random.nextInt(50, 101))),
+                    random.nextBoolean(),
+                    random.nextInt(25),
+                    32);
+            boolean isTruncating = seed % 3 == 0;
+            ScanMerger merger = new ScanMerger(scan, createPieces());
+
+            readPieces(merger, documents, () -> isTruncating ? random.nextInt(6) : Integer.MAX_VALUE);
+
+            ScanResult actual = merger.createResult(Long.MAX_VALUE);
+            int maxCount = isTruncating ? actual.documents().size() : Integer.MAX_VALUE;
+            assertThat(actual).as("seed %d", seed).isEqualTo(runScan(scan, documents.stream(), maxCount));
+        }
+    }
+
+    @Test
+    void lastOrdersAreReadFromTheStripesOnly() {
+        ScanMerger merger = new ScanMerger(new Scan(Interval.ofDescendants(ORDERS), true, 10, 32), createPieces());
+
+        List<Arc> readPieces = readPieces(merger, createOrders(IntStream.range(0, 100)), () -> Integer.MAX_VALUE);
+
+        assertThat(readPieces).extracting(piece -> piece.extent().getLane()).containsExactlyInAnyOrder(1, 2, 3);
+    }
+
+    private static List<Arc> readPieces(
+            ScanMerger merger, List<StoredDocument> documents, Supplier<Integer> maxCounts) {
+        List<Arc> readPieces = new ArrayList<>();
+        for (List<Arc> next = merger.takeNextPieces(); !next.isEmpty(); next = merger.takeNextPieces()) {
+            for (Arc piece : next) {
+                Stream<StoredDocument> held =
+                        documents.stream().filter(document -> piece.extent().contains(document.position()));
+                merger.addResult(piece, runScan(merger.clipScan(piece), held, maxCounts.get()));
+            }
+            readPieces.addAll(next);
+        }
+        return readPieces;
+    }
+
+    private static ScanResult runScan(Scan scan, Stream<StoredDocument> documents, int maxCount) {
+        List<StoredDocument> selected = documents
+                .filter(document -> scan.interval().contains(document.position()))
+                .toList();
+        int count = Math.min(selected.size(), Math.min(scan.limit(), maxCount));
+        return new ScanResult(
+                (scan.isDescending() ? selected.reversed() : selected).subList(0, count), count < selected.size());
+    }
+
+    /** Three ranges, then three stripes, of which one is split by range. */
+    private static List<Arc> createPieces() {
+        Position end = ORDERS.getSubtreeEnd();
+        int length = ORDERS.bytes().length;
+        List<Extent> extents = List.of(
+                new Extent(new Interval(Position.MIN, encodeOrder(20)), null),
+                new Extent(new Interval(encodeOrder(20), encodeOrder(25)), null),
+                new Extent(new Interval(encodeOrder(25), encodeOrder(60)), null),
+                new Extent(new Interval(encodeOrder(60), end), new Stripe(0, 3, length)),
+                new Extent(new Interval(encodeOrder(60), end), new Stripe(1, 3, length)),
+                new Extent(new Interval(encodeOrder(60), encodeOrder(80)), new Stripe(2, 3, length)),
+                new Extent(new Interval(encodeOrder(80), end), new Stripe(2, 3, length)));
+        return extents.stream()
+                .map(extent -> Arc.createInitial(1 + extents.indexOf(extent), extent, List.of("n1")))
+                .toList();
+    }
+
+    private static List<StoredDocument> createOrders(IntStream orderIds) {
+        return orderIds.distinct()
+                .sorted()
+                .mapToObj(orderId -> new StoredDocument(encodeOrder(orderId), 1, new byte[1]))
+                .toList();
+    }
+
+    private static Position encodeOrder(int orderId) {
+        return encodePath("sellers/7/orders/" + orderId);
+    }
+
+    private static Position encodePath(String path) {
+        return PositionCodec.encode(Coordinate.parse(path), DEPTHS);
+    }
+}

@@ -1,0 +1,30 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Extent;
+import io.arcstore.model.Position;
+import java.util.List;
+
+/**
+ * A request from the coordinator of a split root to one of its pieces. Only nodes may send it. It is refused with
+ * STALE_EPOCH unless the arc has exactly {@link #extent}, so the coordinator knows which positions it has covered.
+ */
+public sealed interface PieceRequest extends Request {
+    long arcId();
+
+    Extent extent();
+
+    /**
+     * A linearizable read, answered with a {@link Response.PieceResult}.
+     *
+     * @param holdNanos how long a leader then commits nothing on behalf of {@code holdId}; 0 releases that hold
+     */
+    record ReadPiece(long arcId, Extent extent, Position root, List<Scan> scans, long holdId, long holdNanos)
+            implements PieceRequest {}
+
+    /** The first phase of a transaction, answered with a {@link Response.VoteResult}. */
+    record PreparePiece(long arcId, Extent extent, TransactionId id, List<Mutation> mutations)
+            implements PieceRequest {}
+
+    /** The second phase: commits with {@code version}, or aborts if that is 0. */
+    record FinishPiece(long arcId, Extent extent, TransactionId id, long version) implements PieceRequest {}
+}
