@@ -33,9 +33,17 @@ public sealed interface PeerMessage {
     /** One answer for each query of the probe, in order. */
     record ReadProbeReply(long round, List<ProbeAnswer> answers) implements PeerMessage {}
 
-    /** Asks for the next chunk of a snapshot. The first request of a transfer has no {@code after}. */
+    /**
+     * Asks for the next chunk of a snapshot. The first request of a transfer has no {@code after}.
+     *
+     * @param minIndex 0, or the index of a committed entry of the term {@code minTerm} that the snapshot must include
+     */
     record SnapshotRequest(
-            long arcId, long transferId, @Nullable Position after) implements PeerMessage {}
+            long arcId,
+            long transferId,
+            long minIndex,
+            long minTerm,
+            @Nullable Position after) implements PeerMessage {}
 
     /** Answers the request with the same {@code after}. Only the first chunk has the encoded arc state in its header. */
     @SuppressWarnings("ArrayRecordComponent")

@@ -22,6 +22,9 @@ final class Election {
     /** The least increase of the term when all voters have restarted, so that no forgotten term is used twice. */
     private static final long RECOVERY_TERM_GAP = 1L << 24;
 
+    /** How far a vote may be above the stored term, so that the next recovery's term exceeds every term that had a leader. */
+    private static final long MAX_UNSTORED_TERMS = RECOVERY_TERM_GAP / 2;
+
     private static final long NO_ROUND = 0;
     private static final long NO_CANDIDATE = -1;
 
@@ -127,7 +130,12 @@ final class Election {
                 scheduleAfter(COMPLETION_NANOS + getRetryNanos());
             }
         }
-        host.send(candidateId, new VoteReply(replica.getTerm(), request.round(), replica.self.token(), isGranted));
+        VoteReply reply = new VoteReply(replica.getTerm(), request.round(), replica.self.token(), isGranted);
+        if (isGranted) {
+            castVote(request, () -> host.send(candidateId, reply));
+        } else {
+            host.send(candidateId, reply);
+        }
     }
 
     void onVoteReply(String voterId, VoteReply reply) {
@@ -153,8 +161,15 @@ final class Election {
                 host.send(nodeId, started.request);
             }
         }
-        started.ballot.addVote(replica.self.nodeId(), replica.self.token());
-        countVotes(started, false);
+        castVote(
+                started.request,
+                () -> onVoteReply(replica.self.nodeId(), new VoteReply(term, roundId, replica.self.token(), true)));
+    }
+
+    /** Only a vote that follows a gap in the terms waits for the disk. */
+    private void castVote(VoteRequest request, Runnable delivery) {
+        replica.persistence.runWhenTermIsStored(
+                request.isPreVote() ? 0 : request.term() - MAX_UNSTORED_TERMS, delivery);
     }
 
     private void countVotes(Round counted, boolean areNodesConfirmed) {

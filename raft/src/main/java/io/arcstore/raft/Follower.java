@@ -37,7 +37,7 @@ final class Follower {
         long conflictIndex = log.findConflict(previousIndex, append.entries());
         if (conflictIndex != 0) {
             if (conflictIndex <= log.getCommitIndex()) {
-                // The sender is deposed, in a term that this instance has not heard of because terms are not stored.
+                // The sender is deposed, in a term that this instance has not heard of or has forgotten.
                 return;
             }
             replica.persistence.onTruncate(conflictIndex - 1);

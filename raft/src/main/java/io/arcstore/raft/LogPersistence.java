@@ -9,6 +9,7 @@ final class LogPersistence {
     private final Runnable onDurable;
     private long submittedIndex;
     private long durableIndex;
+    private long durableTerm;
     /** Counts truncations, so that the completion of a write of overwritten entries is ignored. */
     private long generation;
 
@@ -19,6 +20,7 @@ final class LogPersistence {
         this.onDurable = onDurable;
         this.submittedIndex = log.getLastIndex();
         this.durableIndex = submittedIndex;
+        this.durableTerm = log.getCurrentTerm();
     }
 
     long getSubmittedIndex() {
@@ -43,6 +45,20 @@ final class LogPersistence {
         durableIndex = submittedIndex;
     }
 
+    /** Runs {@code task}, perhaps at once, when the stored term is at least {@code minTerm}, which has been observed. */
+    void runWhenTermIsStored(long minTerm, Runnable task) {
+        if (durableTerm >= minTerm) {
+            task.run();
+            return;
+        }
+        submitNewEntries();
+        LogSlice empty = log.getSlice(log.getLastIndex(), 0);
+        host.persist(empty, () -> {
+            durableTerm = Math.max(durableTerm, empty.currentTerm());
+            task.run();
+        });
+    }
+
     void submitNewEntries() {
         if (submittedIndex < log.getLastIndex()) {
             submitAfter(submittedIndex);
@@ -57,6 +73,7 @@ final class LogPersistence {
             long sliceEndIndex = previousIndex + slice.entries().size();
             long sliceGeneration = generation;
             host.persist(slice, () -> {
+                durableTerm = Math.max(durableTerm, slice.currentTerm());
                 if (sliceGeneration == generation && sliceEndIndex > durableIndex) {
                     durableIndex = sliceEndIndex;
                     onDurable.run();

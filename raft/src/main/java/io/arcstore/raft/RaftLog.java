@@ -30,6 +30,7 @@ public final class RaftLog {
     private long baseTerm;
     private long lastIndex;
     private long commitIndex;
+    private long currentTerm;
 
     public long getBaseIndex() {
         return baseIndex;
@@ -45,6 +46,15 @@ public final class RaftLog {
 
     public long getCommitIndex() {
         return commitIndex;
+    }
+
+    /** Returns the highest term that this log has held or been told of. */
+    long getCurrentTerm() {
+        return Math.max(currentTerm, getLastTerm());
+    }
+
+    void observeTerm(long term) {
+        currentTerm = Math.max(currentTerm, term);
     }
 
     public long getTerm(long index) {
@@ -71,7 +81,11 @@ public final class RaftLog {
             slice.add(getEntry(index));
         }
         return new LogSlice(
-                previousIndex, getTerm(previousIndex), slice, Math.min(commitIndex, previousIndex + slice.size()));
+                previousIndex,
+                getTerm(previousIndex),
+                slice,
+                Math.min(commitIndex, previousIndex + slice.size()),
+                getCurrentTerm());
     }
 
     /** Returns the bytes of the entries held that are after {@code afterIndex}, up to {@code toIndex}. */
@@ -107,6 +121,7 @@ public final class RaftLog {
 
     /** Adds a stored slice during startup. One that does not connect to the log starts it afresh. */
     public void replay(LogSlice slice) {
+        observeTerm(slice.currentTerm());
         if (getTerm(slice.previousIndex()) != slice.previousTerm()) {
             reset(slice.previousIndex(), slice.previousTerm());
         }

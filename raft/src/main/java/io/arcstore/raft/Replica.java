@@ -40,7 +40,7 @@ public final class Replica {
         this.self = self;
         this.log = log;
         this.host = host;
-        this.term = log.getLastTerm();
+        this.term = log.getCurrentTerm();
         this.hasState = log.getMembership() != null;
         this.persistence = new LogPersistence(log, host, this::onDurable);
         this.election = new Election(this);
@@ -208,6 +208,7 @@ public final class Replica {
     public void observeTerm(long observedTerm) {
         if (observedTerm > term) {
             term = observedTerm;
+            log.observeTerm(term);
             stepDown();
             follower.onNewTerm();
             election.onNewTerm();
@@ -216,7 +217,7 @@ public final class Replica {
 
     /** Takes note that another replica has committed the entry with this index and term. */
     public void observeCommit(long index, long entryTerm) {
-        if (hasState && leader == null && log.getTerm(index) == entryTerm) {
+        if (hasState && (leader == null || entryTerm < term) && log.getTerm(index) == entryTerm) {
             log.commitTo(index);
         }
     }

@@ -5,7 +5,7 @@ package io.arcstore.raft;
  *
  * <p>Each replica instance draws a new random token, so a restarted node is a different Raft server that happens to
  * hold a copy of the log. It rejoins through a membership change. Hence nothing depends on what its disk remembers, and
- * neither terms nor votes are stored.
+ * votes are not stored.
  */
 public record Voter(String nodeId, long token) {
     /** The token of a demoted seat. It still counts toward the size of a majority, but nobody votes for it. */

@@ -3,6 +3,7 @@ package io.arcstore.node.replica;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Move;
 import io.arcstore.model.Placement;
+import io.arcstore.model.Position;
 import io.arcstore.model.Split;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -12,6 +13,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.store.MetadataKind;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.Goal;
@@ -50,6 +52,8 @@ public final class ArcReplica {
     private @Nullable ArcStateMachine installingMachine;
     /** The index of the snapshot for which the state was discarded. An older one could lack acknowledged entries. */
     private long minSnapshotIndex;
+
+    private long minSnapshotTerm;
     /** The term in which this replica leads, or 0. */
     private long ledTerm;
 
@@ -158,6 +162,10 @@ public final class ArcReplica {
                 machine == null ? 0 : machine.getWriteSample().getMutationCount());
     }
 
+    public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, @Nullable Position after) {
+        return new PeerMessage.SnapshotRequest(arcId, transferId, minSnapshotIndex, minSnapshotTerm, after);
+    }
+
     /** Returns whether the snapshot of {@code state} should replace this replica's own state. */
     public boolean needsSnapshot(ArcState state) {
         if (machine == null) {
@@ -177,6 +185,7 @@ public final class ArcReplica {
         discardState();
         installingArc = state.arc();
         minSnapshotIndex = state.appliedIndex();
+        minSnapshotTerm = state.appliedTerm();
     }
 
     /** Deletes the documents of a snapshot that will not be completed. */

@@ -332,8 +332,10 @@ public final class ReplicaSet {
     private void persistUnappliedEntries() {
         for (ArcReplica replica : replicas.values()) {
             ArcStateMachine machine = replica.findMachine();
+            RaftLog log = replica.getRaft().getLog();
             if (machine != null
-                    && machine.getAppliedIndex() < replica.getRaft().getLog().getLastIndex()) {
+                    && (machine.getAppliedIndex() < log.getLastIndex()
+                            || replica.getRaft().getTerm() > log.getLastTerm())) {
                 replica.getRaft().persistAfter(machine.getAppliedIndex());
             }
         }

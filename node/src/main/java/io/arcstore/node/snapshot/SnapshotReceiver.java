@@ -13,7 +13,6 @@ import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
-import io.arcstore.protocol.PeerMessage.SnapshotRequest;
 import io.arcstore.protocol.wire.Codec;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -169,8 +168,7 @@ public final class SnapshotReceiver {
     private void sendRequest(Transfer transfer) {
         transfer.isAwaitingChunk = true;
         transfer.requestNanos = context.getNanos();
-        context.outbox()
-                .send(transfer.sourceId, new SnapshotRequest(transfer.replica.getArcId(), transfer.id, transfer.after));
+        context.outbox().send(transfer.sourceId, transfer.replica.createSnapshotRequest(transfer.id, transfer.after));
     }
 
     private void beginInstallation(Transfer transfer, SnapshotHeader header) {

@@ -73,6 +73,12 @@ public final class SnapshotSender {
     }
 
     public void onRequest(String peerId, SnapshotRequest request) {
+        ArcReplica replica = replicas.find(request.arcId());
+        if (replica != null && request.minIndex() > replica.getRaft().getLog().getCommitIndex()) {
+            // A new leader may need the receiver for its first commit, and so cannot reach this index by itself.
+            replica.getRaft().observeCommit(request.minIndex(), request.minTerm());
+            replica.markDirty();
+        }
         Destination destination = new Destination(request.arcId(), peerId);
         Transfer transfer = transfers.get(destination);
         if (transfer == null || transfer.id != request.transferId()) {

@@ -55,6 +55,9 @@ final class AdminWorkload {
         enableAction(Action.RANGE_SPLIT, 0.5, 3);
 
         enableAction(Action.DRAIN, 0.3, 1);
+        enableAction(Action.ADD_NODE, 0.1, 1);
+        enableAction(Action.REMOVE_NODE, 0.1, 1);
+        enableAction(Action.SET_WEIGHT, 0.03, 1);
 
         for (int count = actions.isEmpty() ? 0 : random.nextInt(1, 3); count > 0; count--) {
             activeLoopCount++;

@@ -34,12 +34,19 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--coverage", description = "Print how often each counted path ran.")
     private boolean printsCoverage;
 
+    @Option(
+            names = "--scale",
+            paramLabel = "<nodeCount>",
+            description = "Instead of running seeds, measure messages and delays in a cluster of this size.")
+    private int scaleNodeCount;
+
     @Option(names = "--help", usageHelp = true, description = "Print this help.")
     boolean isHelpRequested;
 
     private final Coverage coverage = new Coverage();
     private long passedCount;
     private long failedCount;
+    private long traceHashSum;
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
@@ -47,6 +54,11 @@ public final class SimulatorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        if (scaleNodeCount > 0) {
+            new ScaleMeasurement(firstSeed, scaleNodeCount, System.out::println, isTracing ? System.out::println : null)
+                    .runPhases();
+            return 0;
+        }
         AtomicLong nextSeed = new AtomicLong(firstSeed);
         try (ExecutorService executor = Executors.newFixedThreadPool(isTracing ? 1 : threadCount)) {
             for (int thread = 0; thread < threadCount; thread++) {
@@ -69,6 +81,7 @@ public final class SimulatorCommand implements Callable<Integer> {
 
     private synchronized void reportResult(SimulationResult result) {
         result.coverage().getCounts().forEach(coverage::add);
+        traceHashSum += result.traceHash();
         Throwable failure = result.failure();
         if (failure == null) {
             passedCount++;
@@ -77,11 +90,8 @@ public final class SimulatorCommand implements Callable<Integer> {
             System.out.println("FAILED (" + result.getReplayCommand() + "): "
                     + failure.toString().lines().findFirst().orElseThrow());
         }
-        if (seedCount == 1) {
-            if (failure != null) {
-                failure.printStackTrace(System.out);
-            }
-            System.out.println("trace hash " + result.traceHash());
+        if (seedCount == 1 && failure != null) {
+            failure.printStackTrace(System.out);
         } else if ((passedCount + failedCount) % PROGRESS_INTERVAL_SEEDS == 0
                 && passedCount + failedCount < seedCount) {
             printTotals();
@@ -89,6 +99,6 @@ public final class SimulatorCommand implements Callable<Integer> {
     }
 
     private void printTotals() {
-        System.out.println("seeds: " + passedCount + " passed, " + failedCount + " failed");
+        System.out.println("seeds: " + passedCount + " passed, " + failedCount + " failed; trace hash " + traceHashSum);
     }
 }

@@ -1,0 +1,99 @@
+package io.arcstore.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.verification.simulation.environment.Coverage;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+    private static final int FIXED_SEED_COUNT = 200;
+    private static final int DETERMINISM_SEED_COUNT = 12;
+    private static final List<String> RARE_PATHS = List.of(
+            "arc_moves",
+            "controller_moves",
+            "range_arcs_created",
+            "drains_checked",
+            "resumes_checked",
+            "resumes_refused",
+            "stale_epoch_writes_checked",
+            "local_reads_checked",
+            "cursor_reads",
+            "disks_emptied",
+            "disks_rolled_back",
+            "disks_replaced_in_majority",
+            "unsynced_log_records_dropped",
+            "unflushed_store_batches_dropped",
+            "log_truncations",
+            "frames_lost",
+            "frames_duplicated",
+            "frames_reordered",
+            "node_leaderless_reads",
+            "node_hedged_probes",
+            "node_deduplicated_writes",
+            "node_snapshots_installed",
+            "node_snapshots_aborted",
+            "node_replicas_deleted",
+            "node_cache_hits",
+            "node_cache_misses",
+            "write_outcome_unknown",
+            "write_condition_failed",
+            "write_draining",
+            "write_disk_full");
+
+    @Test
+    void fixedSeedsKeepEveryPromiseAndReachTheRarePaths() {
+        Coverage coverage = new Coverage();
+        for (long seed = 1; seed <= FIXED_SEED_COUNT; seed++) {
+            runPassingSeed(seed).coverage().getCounts().forEach(coverage::add);
+        }
+
+        assertThat(RARE_PATHS).allMatch(name -> coverage.getCount(name) > 0, "was reached");
+        assertThat(FaultKind.values())
+                .allMatch(
+                        kind -> coverage.getCount("fault_" + kind.name().toLowerCase(Locale.ROOT)) > 0, "was injected");
+    }
+
+    /** The bugs behind these seeds are in journal/simulator-bugs.md. */
+    @ParameterizedTest
+    @ValueSource(longs = {10, 241, 1175, 1282, 2158, 3577, 3861, 3936, 7836})
+    void seedThatOnceFailedPasses(long seed) {
+        runPassingSeed(seed);
+    }
+
+    @Test
+    void seedsGiveTheSameTracesInAnotherJvm() throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SimulatorCommand.class.getName(),
+                        "--count=" + DETERMINISM_SEED_COUNT,
+                        "--threads=2")
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        long[] hashes = LongStream.rangeClosed(1, DETERMINISM_SEED_COUNT)
+                .map(seed -> Simulation.runSeed(seed).traceHash())
+                .toArray();
+
+        assertThat(hashes).doesNotHaveDuplicates();
+        assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains("trace hash " + LongStream.of(hashes).sum());
+        assertThat(process.waitFor()).isZero();
+    }
+
+    private static SimulationResult runPassingSeed(long seed) {
+        SimulationResult result = Simulation.runSeed(seed);
+        if (result.failure() != null) {
+            throw new AssertionError("replay with: " + result.getReplayCommand(), result.failure());
+        }
+        return result;
+    }
+}
