@@ -36,7 +36,12 @@ public abstract class MemberChangeCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
             if (isDryRun) {
-                PlanPrinter.printPreview(client, getChange(), output);
+                PlanPrinter.printPreview(
+                        ControllerCalls.call(
+                                client,
+                                new ControllerRequest.ChangeMembers(getChange(), true),
+                                ControllerResponse.PlanPreview.class),
+                        output);
                 return 0;
             }
             long epoch = ControllerCalls.call(

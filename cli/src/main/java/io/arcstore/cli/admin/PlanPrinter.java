@@ -2,9 +2,7 @@ package io.arcstore.cli.admin;
 
 import io.arcstore.cli.OutputOptions;
 import io.arcstore.cli.Table;
-import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.Usage;
-import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse.PlanPreview;
 import io.arcstore.protocol.ControllerResponse.PlannedMove;
 import java.util.Locale;
@@ -16,11 +14,7 @@ import java.util.TreeSet;
 public final class PlanPrinter {
     private PlanPrinter() {}
 
-    /** Asks the controller what {@code change} would move, and prints the answer. */
-    public static void printPreview(
-            ArcstoreClient client, ControllerRequest.MemberChange change, OutputOptions output) {
-        PlanPreview plan =
-                ControllerCalls.call(client, new ControllerRequest.ChangeMembers(change, true), PlanPreview.class);
+    public static void printPreview(PlanPreview plan, OutputOptions output) {
         Usage moved = plan.moves().stream()
                 .flatMap(move -> move.targetNodes().stream().map(target -> move.usage()))
                 .reduce(Usage.ZERO, Usage::add);
