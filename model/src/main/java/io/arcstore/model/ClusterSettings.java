@@ -6,13 +6,33 @@ package io.arcstore.model;
  * @param migrationBytesPerSecond the rate at which one node may receive snapshots
  * @param maxArcBytes the logical size above which an arc is split
  * @param rebuildDelayMillis how long a node stays unreachable before its replicas are rebuilt elsewhere
+ * @param replicasPerNode how many replicas a node holds at least, roughly; more of them balance more finely
  */
 public record ClusterSettings(
         int replicationFactor,
         RootDepths rootDepths,
         long migrationBytesPerSecond,
         long maxArcBytes,
-        long rebuildDelayMillis) {
+        long rebuildDelayMillis,
+        int replicasPerNode) {
+    private static final int DEFAULT_REPLICAS_PER_NODE = 60;
+
     public static final ClusterSettings DEFAULT =
             new ClusterSettings(3, RootDepths.DEFAULT, 256L << 20, 1L << 30, 600_000);
+
+    /** Creates settings with the production value of {@code replicasPerNode}, which only the simulator lowers. */
+    public ClusterSettings(
+            int replicationFactor,
+            RootDepths rootDepths,
+            long migrationBytesPerSecond,
+            long maxArcBytes,
+            long rebuildDelayMillis) {
+        this(
+                replicationFactor,
+                rootDepths,
+                migrationBytesPerSecond,
+                maxArcBytes,
+                rebuildDelayMillis,
+                DEFAULT_REPLICAS_PER_NODE);
+    }
 }

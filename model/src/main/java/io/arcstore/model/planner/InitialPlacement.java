@@ -44,10 +44,10 @@ public final class InitialPlacement {
     private final List<Position> starts = new ArrayList<>();
     private final List<List<String>> owners = new ArrayList<>();
 
-    private InitialPlacement(List<Member> members, int replicationFactor) {
+    private InitialPlacement(List<Member> members, ClusterSettings settings) {
         this.members = members;
-        this.replicationFactor = replicationFactor;
-        this.arcsPerLayer = SplitPlanner.computeArcCount(members, replicationFactor) / LAYER_COUNT;
+        this.replicationFactor = settings.replicationFactor();
+        this.arcsPerLayer = SplitPlanner.computeArcCount(members, settings) / LAYER_COUNT;
     }
 
     /** Returns the whole topology, which depends on the settings and the members but not on {@code clusterId}. */
@@ -56,7 +56,7 @@ public final class InitialPlacement {
         List<Member> remaining =
                 members.stream().filter(member -> !member.isLeaving()).toList();
         ClusterState cluster = new ClusterState(1, settings, List.copyOf(members), List.of(), List.of());
-        List<Placement> draft = new InitialPlacement(remaining, settings.replicationFactor()).createPlacements();
+        List<Placement> draft = new InitialPlacement(remaining, settings).createPlacements();
 
         // The planner completes the controller's owners, corrects rounding errors and chooses the leaders.
         Topology topology = Topology.create(new TopologyDelta(clusterId, 0, 1, cluster, draft));

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Requests splits at root boundaries, for arcs that are too large or too wide to balance. */
 final class SplitPlanner {
-    private static final int REPLICAS_PER_NODE = 60;
+
     /** An arc is too wide at this multiple of the initial width for the current members. */
     private static final double MAX_WIDTH_RATIO = 1.5;
     /**
@@ -23,15 +23,15 @@ final class SplitPlanner {
     private SplitPlanner() {}
 
     /** Returns the number of equal arcs that lets {@code members} balance: up to twice as many for unequal weights. */
-    static double computeArcCount(List<Member> members, int replicationFactor) {
+    static double computeArcCount(List<Member> members, ClusterSettings settings) {
         DoubleSummaryStatistics weights =
                 members.stream().mapToDouble(Member::weight).summaryStatistics();
         double nodeCount = Math.min(weights.getSum() / weights.getMin(), 2.0 * members.size());
-        return nodeCount * REPLICAS_PER_NODE / replicationFactor;
+        return nodeCount * settings.replicasPerNode() / settings.replicationFactor();
     }
 
     static List<Plan.SplitRequest> planSplits(Layout layout, ClusterSettings settings) {
-        double arcCount = computeArcCount(layout.getRemainingMembers(), settings.replicationFactor());
+        double arcCount = computeArcCount(layout.getRemainingMembers(), settings);
         double totalBytes =
                 layout.arcs.stream().mapToDouble(PlannedArc::getBytes).sum();
         List<Plan.SplitRequest> requests = new ArrayList<>();

@@ -53,7 +53,8 @@ final class AdminEdits {
                         "rebuild delay in milliseconds",
                         change.rebuildDelayMillis(),
                         current.rebuildDelayMillis(),
-                        MIN_REBUILD_DELAY_MILLIS)));
+                        MIN_REBUILD_DELAY_MILLIS),
+                current.replicasPerNode()));
     }
 
     static ArcstoreException createRefusal(String message) {

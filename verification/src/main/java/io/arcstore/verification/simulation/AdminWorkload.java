@@ -54,6 +54,7 @@ final class AdminWorkload {
         enableAction(Action.PREFER_LEADER, 0.4, 2);
         enableAction(Action.RANGE_SPLIT, 0.5, 3);
 
+        enableAction(Action.STRIPE_SPLIT, 0.4, 1);
         enableAction(Action.DRAIN, 0.3, 1);
         enableAction(Action.ADD_NODE, 0.1, 1);
         enableAction(Action.REMOVE_NODE, 0.1, 1);
@@ -115,7 +116,7 @@ final class AdminWorkload {
                 operator.orderMove(
                         arc.id(), random.drawElements(memberIds, arc.owners().size()));
             case PREFER_LEADER -> operator.orderLeader(arc.id(), random.drawElement(arc.owners()));
-            case RANGE_SPLIT -> operator.orderRangeSplit(root);
+            case RANGE_SPLIT -> operator.orderRangeSplit(coordinate);
             case STRIPE_SPLIT -> operator.orderStripeSplit(root + "/orders", random.nextInt(2, 4));
             case DRAIN ->
                 operator.requestDrain(random.drawElements(memberIds, random.drawBoundaryBiased(1, memberIds.size())));

@@ -105,7 +105,8 @@ public final class Simulation {
                 RootDepths.DEFAULT,
                 random.drawLogUniform(4 << 10, 1 << 20),
                 random.drawChance(0.2) ? 1024 : ClusterSettings.DEFAULT.maxArcBytes(),
-                random.drawLogUniform(1000, 600_000));
+                random.drawLogUniform(1000, 600_000),
+                random.drawChance(0.05) ? 6 : random.nextInt(1, 3));
         NodeOptions options = new NodeOptions(
                 random.drawLogUniform(500, 1 << 20),
                 random.drawLogUniform(100, 1 << 18),
@@ -114,7 +115,7 @@ public final class Simulation {
                 (int) random.drawLogUniform(4, 4096),
                 random.drawLogUniform(500 * MILLISECOND, 10 * SECOND));
         int nodeCount = replicationFactor + random.nextInt(replicationFactor == 5 ? 3 : 4);
-        int arcCount = random.drawChance(0.005) ? ClusterConfig.PLANNED_ARCS : random.nextInt(1, 4);
+        int arcCount = random.drawChance(0.05) ? ClusterConfig.PLANNED_ARCS : random.nextInt(1, 4);
         return ClusterConfig.of(nodeCount, arcCount).withSettings(settings).withOptions(options);
     }
 }

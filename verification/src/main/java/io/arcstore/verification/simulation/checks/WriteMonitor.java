@@ -12,7 +12,6 @@ import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
-import io.arcstore.verification.simulation.cluster.Operator;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import java.util.Collections;
 import java.util.HashMap;
@@ -85,8 +84,10 @@ final class WriteMonitor {
 
     private void checkDrain(List<String> nodeIds, Response response) {
         Topology topology = cluster.getTopology();
-        if (!Operator.isComplete(response, true)
-                || ((ControllerResponse.FenceProgress) response).epoch() != topology.getEpoch()) {
+        if (!(response instanceof ControllerResponse.FenceProgress progress)
+                || !progress.isInForce(nodeIds)
+                || !progress.pendingArcIds().isEmpty()
+                || progress.epoch() != topology.getEpoch()) {
             return;
         }
         cluster.getEnvironment().coverage().increment("drains_checked");

@@ -39,10 +39,17 @@ public record ClusterConfig(
         Node createNode(String nodeId, NodeOptions options, NodePorts ports);
     }
 
-    /** Returns a configuration with the production settings and options. */
+    /** Returns the production settings and options, except that the planner is content with a given {@code arcCount}. */
     public static ClusterConfig of(int nodeCount, int arcCount) {
-        return new ClusterConfig(
-                nodeCount, arcCount, ClusterSettings.DEFAULT, NodeOptions.createDefault(HEAP_BYTES), Node::new);
+        ClusterSettings defaults = ClusterSettings.DEFAULT;
+        ClusterSettings settings = new ClusterSettings(
+                defaults.replicationFactor(),
+                defaults.rootDepths(),
+                defaults.migrationBytesPerSecond(),
+                defaults.maxArcBytes(),
+                defaults.rebuildDelayMillis(),
+                arcCount == PLANNED_ARCS ? defaults.replicasPerNode() : 0);
+        return new ClusterConfig(nodeCount, arcCount, settings, NodeOptions.createDefault(HEAP_BYTES), Node::new);
     }
 
     public ClusterConfig withSettings(ClusterSettings newSettings) {
