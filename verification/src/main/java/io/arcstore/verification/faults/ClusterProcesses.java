@@ -1,0 +1,211 @@
+package io.arcstore.verification.faults;
+
+import io.arcstore.client.ClientOptions;
+import io.arcstore.client.options.ClusterFile;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** The processes of a local cluster, controlled only through the launcher, {@code cluster.json} and signals. */
+final class ClusterProcesses implements AutoCloseable {
+    private final Path launcher;
+    private final Path directory;
+    private final boolean hasFirewall;
+    private final Findings findings;
+    private final Map<String, ProcessHandle> runningNodes = new ConcurrentSkipListMap<>();
+    private final Set<String> registeredNodeIds = ConcurrentHashMap.newKeySet();
+    private final Thread shutdownHook = new Thread(this::killAllProcesses);
+    private volatile Optional<ProcessHandle> gateway = Optional.empty();
+
+    ClusterProcesses(Path launcher, Path directory, boolean hasFirewall, Findings findings) {
+        this.launcher = launcher;
+        this.directory = directory;
+        this.hasFirewall = hasFirewall;
+        this.findings = findings;
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    /** Starts the cluster by a command that begins with {@code prefix}. */
+    void startCluster(List<String> prefix, int nodeCount, int basePort) {
+        runLauncher(
+                        prefix,
+                        "cluster",
+                        "start",
+                        "--nodes",
+                        Integer.toString(nodeCount),
+                        "--memory",
+                        "1g",
+                        "--base-port",
+                        Integer.toString(basePort))
+                .requireSuccess();
+        ClusterFile file = loadClusterFile();
+        gateway = ProcessHandle.of(file.gatewayPid());
+        trackNewNodes(file.nodes().stream().map(ClusterFile.Node::id).toList());
+    }
+
+    /** Starts and joins one more node, and returns its id. */
+    String addNode() {
+        runLauncher("cluster", "add", "--nodes", "1").requireSuccess();
+        String nodeId = loadClusterFile().nodes().getLast().id();
+        trackNewNodes(List.of(nodeId));
+        return nodeId;
+    }
+
+    /** Runs {@code ./arcstore} with {@code arguments} on this cluster. */
+    CommandResult runLauncher(String... arguments) {
+        return runLauncher(List.of(), arguments);
+    }
+
+    private CommandResult runLauncher(List<String> prefix, String... arguments) {
+        List<String> command = new ArrayList<>(prefix);
+        command.add(launcher.toString());
+        command.addAll(List.of(arguments));
+        command.addAll(List.of("--directory", directory.toString()));
+        return CommandResult.runCommand(command);
+    }
+
+    /** Starts those of {@code nodeIds} that are not running, in parallel. */
+    void startNodes(Collection<String> nodeIds) {
+        nodeIds.stream()
+                .filter(nodeId -> !runningNodes.containsKey(nodeId))
+                .map(nodeId -> CompletableFuture.supplyAsync(() -> tryStartNode(nodeId), Thread::startVirtualThread))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList()
+                .forEach(CommandResult::requireSuccess);
+    }
+
+    CommandResult tryStartNode(String nodeId) {
+        int port = getPort(nodeId);
+        if (hasFirewall && registeredNodeIds.add(nodeId)) {
+            Firewall.registerNode(port);
+        }
+        CommandResult result =
+                runLauncher(hasFirewall ? Firewall.getCommandPrefix(port) : List.of(), "cluster", "start-node", nodeId);
+        trackProcess(nodeId);
+        return result;
+    }
+
+    /** Sends SIGKILL to all of {@code nodeIds} before it waits for any. */
+    void killNodes(Collection<String> nodeIds) {
+        List<ProcessHandle> processes = nodeIds.stream()
+                .map(runningNodes::remove)
+                .filter(Objects::nonNull)
+                .toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        Waits.waitUntilEmpty(
+                "killed processes to exit",
+                () -> processes.stream()
+                        .filter(ClusterProcesses::isRunning)
+                        .map(ProcessHandle::toString)
+                        .toList());
+    }
+
+    /** Sends {@code signal}, such as STOP, to the node if it is running. */
+    void sendSignal(String nodeId, String signal) {
+        ProcessHandle process = runningNodes.get(nodeId);
+        if (process != null && isRunning(process)) {
+            CommandResult.runChecked("sh", "-c", "kill -" + signal + " " + process.pid());
+        }
+    }
+
+    /** Reports each node that has exited without being killed. */
+    void checkForCrashes() {
+        runningNodes.forEach((nodeId, process) -> {
+            boolean isRunning = isRunning(process);
+            findings.checkPromise(
+                    Promise.STABILITY,
+                    isRunning,
+                    () -> "node " + nodeId + " exited by itself; see its log in " + directory);
+            if (!isRunning) {
+                runningNodes.remove(nodeId);
+            }
+        });
+    }
+
+    boolean isNodeRunning(String nodeId) {
+        ProcessHandle process = runningNodes.get(nodeId);
+        return process != null && isRunning(process);
+    }
+
+    Map<String, Long> getPeakResidentMebibytes() throws IOException {
+        Map<String, Long> sizes = new TreeMap<>();
+        for (Map.Entry<String, ProcessHandle> node : runningNodes.entrySet()) {
+            Files.readAllLines(Path.of("/proc/" + node.getValue().pid() + "/status")).stream()
+                    .filter(line -> line.startsWith("VmHWM:"))
+                    .forEach(line -> sizes.put(node.getKey(), Long.parseLong(line.replaceAll("[^0-9]", "")) >> 10));
+        }
+        return sizes;
+    }
+
+    ClientOptions getClientOptions() {
+        ClusterFile file = loadClusterFile();
+        return ClientOptions.of(file.seeds(), file.token());
+    }
+
+    ClusterFile.Node getNode(String nodeId) {
+        return loadClusterFile().nodes().stream()
+                .filter(node -> node.id().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    int getPort(String nodeId) {
+        return URI.create("tcp://" + getNode(nodeId).address()).getPort();
+    }
+
+    @Override
+    public void close() {
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        killAllProcesses();
+    }
+
+    private void killAllProcesses() {
+        gateway.ifPresent(ProcessHandle::destroyForcibly);
+        killNodes(List.copyOf(runningNodes.keySet()));
+    }
+
+    /** The firewall identifies a node by its group id, which only {@link #tryStartNode} sets. */
+    private void trackNewNodes(List<String> nodeIds) {
+        nodeIds.forEach(this::trackProcess);
+        if (hasFirewall) {
+            killNodes(nodeIds);
+            startNodes(nodeIds);
+        }
+    }
+
+    private void trackProcess(String nodeId) {
+        ProcessHandle.of(getNode(nodeId).pid())
+                .filter(process -> process.info().commandLine().orElse("").contains(launcher.toString()))
+                .ifPresent(process -> runningNodes.put(nodeId, process));
+    }
+
+    /** A zombie counts as alive until init reaps it, but it has released its files once it has only one thread. */
+    private static boolean isRunning(ProcessHandle process) {
+        String[] threadIds = new File("/proc/" + process.pid() + "/task").list();
+        return process.isAlive() && (threadIds == null || threadIds.length > 1);
+    }
+
+    private ClusterFile loadClusterFile() {
+        try {
+            return ClusterFile.load(directory);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.arcstore.verification.faults;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.model.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code scripts/faults}. */
+@Command(
+        name = "scripts/faults",
+        sortOptions = false,
+        showDefaultValues = true,
+        description = "Starts a local cluster, injects faults under load, and checks every promise. "
+                + "Exits with 1 if one is violated.")
+public final class FaultHarness implements Callable<Integer> {
+    /** Small enough that arcs and giant roots split throughout a run. */
+    private static final long MAX_ARC_BYTES = 512 << 10;
+
+    @Mixin
+    private LocalClusterOptions cluster = new LocalClusterOptions();
+
+    @Option(names = "--seconds", description = "How long to inject faults. Without it, each fault gets one round.")
+    private @Nullable Integer durationSeconds;
+
+    @Option(names = "--seed", description = "Determines the faults and the calls, but not their interleaving.")
+    private long seed = 1;
+
+    @Option(names = "--nodes", description = "The initial number of nodes.")
+    private int nodeCount = 5;
+
+    @Option(names = "--rate", description = "Calls per second.")
+    private int callsPerSecond = 5_000;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "A subset of: ${COMPLETION-CANDIDATES}.")
+    private List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+
+    @Option(
+            names = "--help",
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Prints this help.")
+    private boolean isHelpRequested;
+
+    private final Findings findings;
+
+    FaultHarness(Findings findings) {
+        this.findings = findings;
+    }
+
+    public static void main(String[] arguments) {
+        Findings findings = new Findings(System.out);
+        System.exit(new CommandLine(new FaultHarness(findings))
+                .addSubcommand(new OverloadCommand(findings))
+                .addSubcommand(new ObserveCommand(findings))
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        // The script sets this property only inside a private network namespace.
+        boolean hasFirewall = Boolean.getBoolean("arcstore.faults.firewall");
+        List<Fault> enabledFaults = faults.stream()
+                .filter(fault -> hasFirewall || !fault.needsFirewall())
+                .toList();
+        if (enabledFaults.isEmpty() || callsPerSecond <= 0) {
+            System.err.println("expected a positive --rate and --faults that can run; got " + callsPerSecond + " and "
+                    + enabledFaults);
+            return CommandLine.ExitCode.USAGE;
+        }
+
+        findings.logEvent("seed " + seed + ", directory " + cluster.getOutputDirectory() + ", faults " + enabledFaults);
+        try (ClusterProcesses processes = cluster.createProcesses(hasFirewall, findings)) {
+            processes.startCluster(List.of(), nodeCount, cluster.getBasePort());
+            runFaults(processes, enabledFaults);
+        } catch (NoProgressException failure) {
+            findings.addViolation(Promise.PROGRESS, String.valueOf(failure.getMessage()));
+        }
+        return findings.printReport(EnumSet.complementOf(EnumSet.of(Promise.OVERLOAD)));
+    }
+
+    private void runFaults(ClusterProcesses processes, List<Fault> enabledFaults) {
+        ClientOptions options = processes.getClientOptions();
+        try (ArcstoreClient client = ArcstoreClient.connect(options);
+                Workload workload =
+                        new Workload(options, seed, callsPerSecond, cluster.getOutputDirectory(), findings)) {
+            ClusterObserver observer = new ClusterObserver(client, findings);
+            try {
+                observer.waitUntilRecovered();
+                observer.setMaxArcBytes(MAX_ARC_BYTES);
+                new FaultSchedule(processes, observer, workload, enabledFaults, seed, findings)
+                        .runRounds(durationSeconds == null ? null : Duration.ofSeconds(durationSeconds));
+                Topology topology = observer.confirmTopology();
+                findings.addCount("epochs", topology.getEpoch());
+                findings.addCount("arcs at the end", topology.getPlacements().size());
+            } catch (NoProgressException failure) {
+                findings.addViolation(Promise.PROGRESS, String.valueOf(failure.getMessage()));
+                observer.saveStatus(cluster.getOutputDirectory().resolve("status.txt"));
+            }
+            processes.checkForCrashes();
+            workload.stopAndCheck();
+        }
+    }
+}

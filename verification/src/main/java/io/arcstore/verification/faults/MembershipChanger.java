@@ -1,0 +1,75 @@
+package io.arcstore.verification.faults;
+
+import io.arcstore.model.ClusterSettings;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Changes the members through the command line, and keeps their number within one of the initial number. */
+final class MembershipChanger {
+    private final ClusterProcesses processes;
+    private final FaultInjector injector;
+    private final List<String> nodeIds;
+    private final RandomGenerator random;
+    private final Findings findings;
+    private final int minNodeCount;
+    private final int maxNodeCount;
+
+    /** {@code nodeIds} are the nodes that should be running; this class updates the list. */
+    MembershipChanger(
+            ClusterProcesses processes,
+            FaultInjector injector,
+            List<String> nodeIds,
+            RandomGenerator random,
+            Findings findings) {
+        this.processes = processes;
+        this.injector = injector;
+        this.nodeIds = nodeIds;
+        this.random = random;
+        this.findings = findings;
+        this.minNodeCount = Math.max(ClusterSettings.DEFAULT.replicationFactor(), nodeIds.size() - 1);
+        this.maxNodeCount = nodeIds.size() + 1;
+    }
+
+    /** Commits the change, or its opposite at a limit of the node count, and returns while data still moves. */
+    void beginChange(Fault requestedChange) {
+        Fault change = requestedChange;
+        if (change == Fault.ADD_NODE && nodeIds.size() >= maxNodeCount) {
+            change = Fault.REMOVE_NODE;
+        } else if (change == Fault.REMOVE_NODE && nodeIds.size() <= minNodeCount) {
+            change = Fault.ADD_NODE;
+        }
+        String nodeId = nodeIds.get(random.nextInt(nodeIds.size()));
+        findings.incrementCount("faults " + change);
+        findings.logEvent(change == Fault.ADD_NODE ? change.toString() : change + " " + nodeId);
+        switch (change) {
+            case ADD_NODE -> addNode();
+            case REMOVE_NODE -> runCommand("node", "remove", nodeId);
+            case REPLACE_NODE -> runCommand("node", "replace", nodeId, addNode());
+            case REPLACE_DEAD_NODE -> {
+                String newNodeId = addNode();
+                nodeIds.remove(nodeId);
+                injector.destroyNode(nodeId);
+                runCommand("node", "replace", nodeId, newNodeId);
+            }
+            case SET_WEIGHT -> runCommand("node", "set-weight", nodeId, Double.toString(random.nextInt(1, 5) / 2.0));
+            default -> throw new IllegalArgumentException("fault " + change + " has category " + change.getCategory());
+        }
+    }
+
+    /** Destroys the running nodes that are not among {@code memberIds}. */
+    void destroyRemovedNodes(List<String> memberIds) {
+        nodeIds.stream().filter(nodeId -> !memberIds.contains(nodeId)).forEach(injector::destroyNode);
+        nodeIds.retainAll(memberIds);
+    }
+
+    private String addNode() {
+        String nodeId = processes.addNode();
+        findings.logEvent("added " + nodeId);
+        nodeIds.add(nodeId);
+        return nodeId;
+    }
+
+    private void runCommand(String... arguments) {
+        processes.runLauncher(arguments).requireSuccess();
+    }
+}

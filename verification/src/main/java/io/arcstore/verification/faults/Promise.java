@@ -1,0 +1,30 @@
+package io.arcstore.verification.faults;
+
+/** What a run checks. One linearizability check covers four promises, since a violation of any of them is a wrong answer. */
+enum Promise {
+    HISTORY("P1, P2, P7, P8", "operations are linearizable, with no refused or repeated write applied"),
+    DURABILITY("P1", "roots were read completely after the last fault"),
+    LOCALITY("P3", "page reads reached only owners"),
+    DRAIN("P4", "roots refused writes and stayed readable and unchanged during a drain"),
+    RESUME("P5", "resumes were refused for a peer that was behind or for a backlog"),
+    EPOCH("P6", "writes that carried a superseded epoch were not accepted"),
+    PROGRESS("progress", "times the cluster recovered completely after its faults were removed"),
+    STABILITY("stability", "times a process was still running when it should be"),
+    OVERLOAD("overload", "conditions on throughput, refusals and latency were met");
+
+    private final String label;
+    private final String evidenceDescription;
+
+    Promise(String label, String evidenceDescription) {
+        this.label = label;
+        this.evidenceDescription = evidenceDescription;
+    }
+
+    String getLabel() {
+        return label;
+    }
+
+    String getEvidenceDescription() {
+        return evidenceDescription;
+    }
+}

@@ -1,0 +1,143 @@
+package io.arcstore.verification.faults;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.routing.Operation;
+import io.arcstore.routing.Page;
+import io.arcstore.routing.Subring;
+import io.arcstore.verification.history.HistoryRecorder;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.ObservedDocument;
+import io.arcstore.verification.history.SubringQuery;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Sends calls through an {@link ArcstoreClient} and records each request and result in the history of its root. */
+record RecordingClient(String name, ArcstoreClient client, Findings findings) {
+    /** The codes with which a cluster under faults may refuse a valid call. */
+    private static final Set<ErrorCode> REFUSAL_CODES =
+            Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.DRAINING, ErrorCode.DISK_FULL);
+
+    /** The result is the error code, or empty if the write was applied. */
+    CompletableFuture<Optional<ErrorCode>> sendWrite(RootHistory root, List<Mutation> mutations) {
+        List<Operation> operations =
+                mutations.stream().map(RecordingClient::toOperation).toList();
+        HistoryRecorder.PendingWrite write = root.getRecorder().invokeWrite(name, mutations);
+        return client.batchAsync(operations).handle((version, failure) -> {
+            if (failure == null) {
+                write.recordApplied(version);
+                findings.incrementCount("writes applied");
+                mutations.stream()
+                        .filter(mutation -> mutation.value() != null)
+                        .forEach(mutation -> root.observeVersion(mutation.coordinate(), version));
+                return Optional.empty();
+            }
+            ErrorCode code = getErrorCode(failure);
+            findings.incrementCount("writes " + code);
+            switch (code) {
+                case CONDITION_FAILED -> write.recordConditionFailed();
+                case NOT_FOUND -> write.recordNotFound();
+                case OUTCOME_UNKNOWN -> {
+                    write.recordUnknown();
+                    root.countUnknownWrite();
+                }
+                default -> {
+                    write.recordRefused();
+                    checkRefusal(code, mutations, failure);
+                }
+            }
+            return Optional.of(code);
+        });
+    }
+
+    /** The result is empty if the read failed. */
+    CompletableFuture<Optional<Page>> sendRead(RootHistory root, List<SubringQuery> queries) {
+        HistoryRecorder.PendingRead read = root.getRecorder().invokeRead(name, queries);
+        return client.readAsync(root.getCoordinate(), toSubrings(root, queries)).handle((page, failure) -> {
+            if (failure == null) {
+                recordPage(root, read, page);
+                return Optional.of(page);
+            }
+            ErrorCode code = getErrorCode(failure);
+            findings.incrementCount("reads " + code);
+            checkRefusal(code, queries, failure);
+            if (code == ErrorCode.DRAINING) {
+                findings.addViolation(Promise.DRAIN, "the read " + queries + " was refused with " + code);
+            }
+            return Optional.empty();
+        });
+    }
+
+    /** Reads every document of {@code root}, and retries until that succeeds. */
+    List<ObservedDocument> readAllDocuments(RootHistory root) {
+        List<SubringQuery> queries = CallGenerator.createFullRead(root);
+        return Waits.retryUntilSuccess("a read of " + root.getCoordinate(), () -> {
+            HistoryRecorder.PendingRead read = root.getRecorder().invokeRead(name, queries);
+            return recordPage(root, read, client.read(root.getCoordinate(), toSubrings(root, queries)))
+                    .getFirst();
+        });
+    }
+
+    private List<List<ObservedDocument>> recordPage(RootHistory root, HistoryRecorder.PendingRead read, Page page) {
+        List<List<ObservedDocument>> results = page.subrings().stream()
+                .map(subring ->
+                        subring.documents().stream().map(root::observeDocument).toList())
+                .toList();
+        read.recordResults(results);
+        findings.incrementCount("reads answered");
+        return results;
+    }
+
+    private void checkRefusal(ErrorCode code, List<?> request, Throwable failure) {
+        if (!REFUSAL_CODES.contains(code)) {
+            findings.addViolation(
+                    Promise.HISTORY, "the valid call " + request + " failed with " + code + ": " + failure);
+        }
+    }
+
+    private ErrorCode getErrorCode(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause instanceof ArcstoreException exception) {
+            return exception.getCode();
+        }
+        findings.addViolation(Promise.HISTORY, "a call failed without an error code: " + failure);
+        return ErrorCode.OUTCOME_UNKNOWN;
+    }
+
+    private static Operation toOperation(Mutation mutation) {
+        String coordinate = mutation.coordinate();
+        byte[] json = RootHistory.encodeValue(Objects.requireNonNullElse(mutation.value(), ""));
+        Operation operation = switch (mutation.kind()) {
+            case PUT -> Operation.put(coordinate, json);
+            case PATCH -> Operation.patch(coordinate, json);
+            case DELETE -> Operation.delete(coordinate);
+            case DELETE_RECURSIVE -> Operation.deleteSubtree(coordinate);
+            case CHECK -> Operation.check(coordinate);
+        };
+        if (mutation.ifAbsent()) {
+            return operation.ifAbsent();
+        }
+        return mutation.ifVersion() == 0 ? operation : operation.ifVersion(mutation.ifVersion());
+    }
+
+    private static List<Subring> toSubrings(RootHistory root, List<SubringQuery> queries) {
+        int pathOffset = root.getCoordinate().length() + 1;
+        return queries.stream()
+                .map(query -> new Subring(
+                        query.coordinate()
+                                .substring(
+                                        Math.min(pathOffset, query.coordinate().length())),
+                        query.depth(),
+                        Math.max(1, query.limit()),
+                        query.descending(),
+                        query.after(),
+                        query.before(),
+                        null))
+                .toList();
+    }
+}

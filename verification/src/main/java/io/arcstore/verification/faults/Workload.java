@@ -1,0 +1,205 @@
+package io.arcstore.verification.faults;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.SubringQuery;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.random.RandomGenerator;
+
+/**
+ * Sends random calls at a fixed rate through several clients. The load is open-loop with a limit per root, so an
+ * unavailable arc does not stop the calls on the others. A full root is retired and replaced by a new one.
+ */
+final class Workload implements AutoCloseable {
+    private static final int ACTIVE_ROOT_COUNT = 24;
+    private static final int GIANT_ROOT_COUNT = 3;
+    private static final long MAX_SCHEDULE_LAG_NANOS = 100_000_000;
+
+    /** The short timeouts produce unknown outcomes, and the long ones produce retries across a whole fault. */
+    private static final List<Duration> CLIENT_TIMEOUTS =
+            List.of(Duration.ofSeconds(10), Duration.ofSeconds(10), Duration.ofSeconds(2), Duration.ofMillis(300));
+
+    private final Findings findings;
+    private final List<RecordingClient> clients = new ArrayList<>();
+    private final DirectCaller directCaller;
+    private final HistoryAuditor auditor;
+    private final long seed;
+    private final long callIntervalNanos;
+    private final List<RootHistory> activeRoots = new CopyOnWriteArrayList<>();
+    private final AtomicInteger inFlightCount = new AtomicInteger();
+    private final ReentrantLock sendLock = new ReentrantLock(true);
+    private final CompletableFuture<Void> sender;
+    private int lastRootId;
+    private volatile boolean isStopped;
+
+    /** Starts the load. The roots are named after {@code seed}, and must not exist yet. */
+    Workload(ClientOptions options, long seed, int callsPerSecond, Path outputDirectory, Findings findings) {
+        this.findings = findings;
+        this.seed = seed;
+        this.callIntervalNanos = 1_000_000_000L / callsPerSecond;
+        for (Duration timeout : CLIENT_TIMEOUTS) {
+            ArcstoreClient client =
+                    ArcstoreClient.open(options.withReadTimeout(timeout).withWriteTimeout(timeout));
+            clients.add(new RecordingClient("client" + clients.size(), client, findings));
+        }
+        this.directCaller = new DirectCaller(clients.getFirst().client(), findings);
+        this.auditor = new HistoryAuditor(clients.getFirst(), outputDirectory, findings);
+        for (int index = 0; index < ACTIVE_ROOT_COUNT; index++) {
+            activeRoots.add(createRoot(index < GIANT_ROOT_COUNT));
+        }
+        this.sender = CompletableFuture.runAsync(
+                this::sendCalls, Thread.ofPlatform().daemon().name("workload")::start);
+    }
+
+    List<RootHistory> getActiveRoots() {
+        return List.copyOf(activeRoots);
+    }
+
+    /** Returns a client with the longest timeout. */
+    RecordingClient getClient() {
+        return clients.getFirst();
+    }
+
+    DirectCaller getDirectCaller() {
+        return directCaller;
+    }
+
+    /** Runs {@code action} while the workload has no call in flight. */
+    void runWhileSuspended(Runnable action) {
+        sendLock.lock();
+        try {
+            waitUntilIdle();
+            action.run();
+        } finally {
+            sendLock.unlock();
+        }
+    }
+
+    /** Waits until a write on each active root has been applied. */
+    void waitUntilWritable() {
+        List<RootHistory> remainingRoots = new ArrayList<>(activeRoots);
+        Waits.waitUntilEmpty("a successful write on each active root", () -> {
+            remainingRoots.removeIf(root -> putProfile(root).isEmpty());
+            return remainingRoots.stream().map(RootHistory::getCoordinate).toList();
+        });
+    }
+
+    /** Sends an unconditional put, and returns its error code, or empty if it was applied. */
+    Optional<ErrorCode> putProfile(RootHistory root) {
+        return getClient()
+                .sendWrite(root, List.of(Mutation.put(root.getCoordinate() + "/profile", root.createValue())))
+                .join();
+    }
+
+    /** Stops the load, reads every root that it ever used, and checks all histories. */
+    void stopAndCheck() {
+        isStopped = true;
+        sender.join();
+        activeRoots.forEach(auditor::retireRoot);
+        try {
+            waitUntilIdle();
+            auditor.readAllRoots();
+        } finally {
+            auditor.checkAllRoots();
+        }
+    }
+
+    @Override
+    public void close() {
+        isStopped = true;
+        auditor.close();
+        clients.forEach(client -> client.client().close());
+    }
+
+    private void waitUntilIdle() {
+        Waits.waitUntilEmpty(
+                "every call to complete",
+                () -> inFlightCount.get() == 0 ? List.of() : List.of(inFlightCount + " in flight"));
+    }
+
+    private RootHistory createRoot(boolean isGiant) {
+        lastRootId++;
+        return new RootHistory(
+                (isGiant ? "sellers/" : "users/") + seed + "-" + lastRootId, isGiant, findings::getElapsedNanos);
+    }
+
+    private void sendCalls() {
+        RandomGenerator random = new SplittableRandom(seed);
+        long nextCallNanos = System.nanoTime();
+        long nextRefreshNanos = nextCallNanos;
+        while (!isStopped) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - nextRefreshNanos >= 0) {
+                nextRefreshNanos = nowNanos + 500_000_000;
+                var _ = getClient().client().fetchTopologyAsync().thenAccept(directCaller::addTopology);
+            }
+            int callCount = random.nextInt(1, 6);
+            sendLock.lock();
+            try {
+                sendConcurrentCalls(callCount, random);
+            } finally {
+                sendLock.unlock();
+            }
+            nextCallNanos = Math.max(nextCallNanos, nowNanos - MAX_SCHEDULE_LAG_NANOS) + callCount * callIntervalNanos;
+            LockSupport.parkNanos(nextCallNanos - System.nanoTime());
+        }
+    }
+
+    private void sendConcurrentCalls(int callCount, RandomGenerator random) {
+        int rootIndex = random.nextInt(ACTIVE_ROOT_COUNT);
+        RootHistory previousRoot = activeRoots.get(rootIndex);
+        if (previousRoot.isFull()) {
+            activeRoots.set(rootIndex, createRoot(previousRoot.isGiant()));
+            auditor.retireRoot(previousRoot);
+        }
+        RootHistory root = activeRoots.get(rootIndex);
+        boolean isSplit = ClusterObserver.findArcs(directCaller.getNewestTopology(), root.getCoordinate())
+                        .size()
+                > 1;
+        for (int index = 0; index < callCount && root.tryBeginCall(); index++) {
+            findings.addCount("calls on split roots", isSplit ? 1 : 0);
+            inFlightCount.incrementAndGet();
+            var _ = sendRandomCall(root, random).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    findings.addViolation(
+                            Promise.HISTORY, "cannot record a call on " + root.getCoordinate() + ": " + failure);
+                }
+                root.endCall();
+                inFlightCount.decrementAndGet();
+            });
+        }
+    }
+
+    private CompletableFuture<?> sendRandomCall(RootHistory root, RandomGenerator random) {
+        CallGenerator generator = new CallGenerator(root, random);
+        RecordingClient client = clients.get(random.nextInt(clients.size()));
+        int percentile = random.nextInt(100);
+        if (percentile < 12) {
+            return directCaller.sendRandomCall(root, random);
+        }
+        if (percentile < 60) {
+            return client.sendRead(root, generator.drawRead());
+        }
+        List<Mutation> mutations = generator.drawWrite();
+        if (percentile < 85) {
+            return client.sendWrite(root, mutations);
+        }
+        // A stale read is most likely immediately after an acknowledgement.
+        RecordingClient reader = clients.get(random.nextInt(clients.size()));
+        List<SubringQuery> queries =
+                List.of(SubringQuery.ofDocument(mutations.getLast().coordinate()));
+        return client.sendWrite(root, mutations).thenCompose(_ -> reader.sendRead(root, queries));
+    }
+}
