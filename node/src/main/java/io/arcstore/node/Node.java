@@ -20,6 +20,8 @@ import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.LeadershipAudit;
 import io.arcstore.node.replica.ReplicaEnvironment;
 import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.snapshot.LogRetention;
+import io.arcstore.node.snapshot.ReadLatencyMonitor;
 import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.snapshot.SnapshotSender;
 import io.arcstore.node.store.BufferedStore;
@@ -66,6 +68,8 @@ public final class Node implements NodeEndpoint {
     private final NodeContext context;
     private final ReplicaSet replicas;
     private final LeadershipAudit audit;
+    private final ReadLatencyMonitor readLatency;
+    private final LogRetention logRetention;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final ReadConfirmer confirmer;
@@ -106,15 +110,17 @@ public final class Node implements NodeEndpoint {
                 calls);
         replicas = new ReplicaSet(context, new Environment());
         audit = new LeadershipAudit(context, replicas);
-        snapshotSender = new SnapshotSender(context, replicas);
-        snapshotReceiver = new SnapshotReceiver(context, replicas);
+        readLatency = new ReadLatencyMonitor(scheduler::getNanos);
+        snapshotSender = new SnapshotSender(context, replicas, readLatency);
+        logRetention = new LogRetention(replicas, snapshotSender, options.retainedLogBytes());
+        snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
         confirmer = new ReadConfirmer(context);
         ArcScanner scanner = new ArcScanner(context);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
         reads = new ReadService(context, replicas, confirmer, scanner, crossArc::coordinateRead);
         writes = new WriteService(context, replicas);
         topologyService = new TopologyService(context, replicas);
-        statusCollector = new StatusCollector(context, replicas, snapshotSender, snapshotReceiver);
+        statusCollector = new StatusCollector(context, replicas);
         controller =
                 new ControllerGateway(context, replicas, topologyService, confirmer, statusCollector::collectStatus);
         bootstrap = new Bootstrap(context, replicas, this::startRunning);
@@ -144,7 +150,8 @@ public final class Node implements NodeEndpoint {
             when !isRunning ->
                 responder.accept(Response.Refusal.of(
                         ErrorCode.NOT_OWNER, "node " + context.nodeId() + " belongs to no cluster yet"));
-            case Request.Read read -> reads.onRead(read, responder);
+            case Request.Read read ->
+                reads.onRead(read, read.root() == null ? responder : readLatency.observeRead(responder));
             case Request.Write write -> writes.onWrite(write, responder);
             case Request.GetTopology get ->
                 responder.accept(
@@ -252,6 +259,7 @@ public final class Node implements NodeEndpoint {
         context.scheduler().schedule(PeerMonitor.HEARTBEAT_INTERVAL_NANOS, this::runPeriodicWork);
         sendHeartbeats();
         replicas.runMaintenance();
+        logRetention.trimLogs();
         snapshotSender.closeIdleTransfers();
         snapshotReceiver.runTimeouts();
         controller.runMaintenance();

@@ -4,6 +4,7 @@ import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,7 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
         }
         for (Response.NodeStatus status : statuses) {
             if (status.backlogRecords() > 0) {
+                records.merge(status.nodeId(), countMissingDocuments(status, documentCounts), Long::sum);
                 records.merge(status.nodeId(), status.backlogRecords(), Math::max);
             }
         }
@@ -76,5 +78,19 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
         if (!isCopying) {
             records.merge(placement.preferredLeader(), 1L, Long::sum);
         }
+    }
+
+    /** Counts what a node has still to copy of the arcs that it already owns, as after a start on an empty disk. */
+    private static long countMissingDocuments(Response.NodeStatus status, Map<Long, Map<String, Long>> documentCounts) {
+        long missingCount = 0;
+        for (ReplicaStatus replica : status.replicas()) {
+            if (!replica.isVoter() && replica.arc().owners().contains(status.nodeId())) {
+                Collection<Long> counts = documentCounts
+                        .getOrDefault(replica.arc().id(), new TreeMap<>())
+                        .values();
+                missingCount += Collections.max(counts) - replica.usage().documentCount();
+            }
+        }
+        return missingCount;
     }
 }

@@ -43,9 +43,14 @@ public sealed interface PeerMessage {
             long transferId,
             long minIndex,
             long minTerm,
+            int maxBytes,
             @Nullable Position after) implements PeerMessage {}
 
-    /** Answers the request with the same {@code after}. Only the first chunk has the encoded arc state in its header. */
+    /**
+     * Answers the request with the same {@code after}. Only the first chunk has the encoded arc state in its header.
+     *
+     * @param areReadsSlow whether the reads of clients on the source are slow, so that the receiver should yield
+     */
     @SuppressWarnings("ArrayRecordComponent")
     record SnapshotChunk(
             long arcId,
@@ -53,7 +58,8 @@ public sealed interface PeerMessage {
             long snapshotIndex,
             @Nullable Position after,
             byte[] header,
-            ScanResult content)
+            ScanResult content,
+            boolean areReadsSlow)
             implements PeerMessage {}
 
     /** Asks for a {@link TopologyUpdate}. */

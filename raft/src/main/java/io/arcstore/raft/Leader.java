@@ -82,6 +82,16 @@ final class Leader {
         return index;
     }
 
+    long getStreamedIndex() {
+        long index = log.getCommitIndex();
+        for (Progress progress : followers.values()) {
+            if (progress.hasReached(log.getBaseIndex())) {
+                index = Math.min(index, progress.getMatchIndex());
+            }
+        }
+        return index;
+    }
+
     void onAccepted(String nodeId, AppendAccepted accepted) {
         Progress progress = followers.get(nodeId);
         if (progress != null) {

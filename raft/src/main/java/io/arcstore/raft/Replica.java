@@ -254,6 +254,11 @@ public final class Replica {
         log.compactTo(isForced ? index : Math.min(index, retainIndex));
     }
 
+    /** Returns the highest committed index that every follower holds to which this replica is streaming entries. */
+    public long getStreamedIndex() {
+        return leader != null ? leader.getStreamedIndex() : log.getCommitIndex();
+    }
+
     Goal getGoal() {
         return goal;
     }

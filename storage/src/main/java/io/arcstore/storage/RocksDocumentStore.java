@@ -3,6 +3,7 @@ package io.arcstore.storage;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
+import io.arcstore.node.port.DocumentImport;
 import io.arcstore.node.port.DocumentStore;
 import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.port.StoreSnapshot;
@@ -42,6 +43,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private final WorkerPool readers;
     private final WorkerPool bulkReader;
     private final WorkerPool flusher;
+    private final RocksImporter importer;
     private final boolean hasStoredBatches;
     /** Reused, so that its native buffer is allocated once. */
     private final WriteBatch writeBatch = new WriteBatch();
@@ -57,6 +59,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         readers = new WorkerPool("arcstore-reader", READER_THREAD_COUNT, dispatcher);
         bulkReader = new WorkerPool("arcstore-bulk-reader", 1, dispatcher);
         flusher = new WorkerPool("arcstore-flusher", 1, dispatcher);
+        importer = new RocksImporter(database, dispatcher, this::commitImport);
         hasStoredBatches = database.rocks().getLatestSequenceNumber() > 0;
         latestSnapshot = new SharedSnapshot(database.rocks(), true);
     }
@@ -70,11 +73,12 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             throws IOException {
         RocksDatabase database = RocksDatabase.open(directory, isCreationAllowed, memoryBudgetBytes);
         try {
+            RocksImporter.deleteAbandonedFiles(directory);
             RocksDocumentStore store =
                     new RocksDocumentStore(database, new CallbackDispatcher(eventLoop, onFatalError));
             store.resumeMeasurements();
             return store;
-        } catch (RuntimeException exception) {
+        } catch (IOException | RuntimeException exception) {
             database.close();
             throw exception;
         }
@@ -101,6 +105,11 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             applyBatch(operations);
             dispatcher.dispatchCallback(onWritten);
         });
+    }
+
+    @Override
+    public DocumentImport startImport(long arcId, int lane) {
+        return importer.startImport(arcId, lane);
     }
 
     @Override
@@ -158,6 +167,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             readers.close();
             bulkReader.close();
             flusher.close();
+            importer.close();
             reclaimer.close();
             latestSnapshot.release();
             writeBatch.close();
@@ -189,6 +199,14 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         List<Runnable> starts = new ArrayList<>();
         usage.publishChanges((arcId, counter) -> starts.add(() -> startMeasurement(arcId, counter)));
         starts.forEach(Runnable::run);
+    }
+
+    private void commitImport(long arcId, Usage importedUsage, WorkerPool.Task ingestion) {
+        writer.submitTask(() -> {
+            ingestion.run();
+            usage.recordImport(arcId, importedUsage);
+            applyBatch(List.of());
+        });
     }
 
     /** Counts an arc in a snapshot of the state that {@code counter} describes. Later changes are counted as usual. */

@@ -64,6 +64,13 @@ final class UsageTable {
         }
     }
 
+    void recordImport(long arcId, Usage imported) {
+        UsageCounter counter = counters.get(arcId);
+        if (counter != null) {
+            recordChange(arcId, counter.lane(), counter.interval().start(), imported);
+        }
+    }
+
     /** Records the deletion of an unknown number of documents. */
     void recordRangeDeletion(long arcId, int lane, Interval interval) {
         UsageCounter counter = counters.get(arcId);

@@ -16,6 +16,9 @@ public interface DocumentStore extends StoreReader {
     /** Writes {@code batch} atomically. Callbacks run in call order, once reads see the batch. */
     void write(List<StoreOperation> batch, Runnable onWritten);
 
+    /** Starts a bulk load of documents of one arc. */
+    DocumentImport startImport(long arcId, int lane);
+
     /** Makes all earlier writes durable. */
     void flush(Runnable onDurable);
 

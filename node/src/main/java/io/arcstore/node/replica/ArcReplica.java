@@ -5,6 +5,7 @@ import io.arcstore.model.Move;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
+import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.StoreOperation;
@@ -48,6 +49,8 @@ public final class ArcReplica {
     private @Nullable Placement placement;
     /** The extent that a snapshot is being written to. */
     private @Nullable Arc installingArc;
+    /** How much of that snapshot has arrived. */
+    private Usage receivedUsage = Usage.ZERO;
     /** The state of that snapshot, from when it is stored until it is durable. */
     private @Nullable ArcStateMachine installingMachine;
     /** The index of the snapshot for which the state was discarded. An older one could lack acknowledged entries. */
@@ -154,7 +157,7 @@ public final class ArcReplica {
                 machine == null ? List.of() : machine.getState().lastSplitPieces(),
                 raft.getLeaderId(),
                 raft.isVoter(),
-                context.store().getUsage(arcId),
+                installingArc == null ? context.store().getUsage(arcId) : receivedUsage,
                 context.store().isUsageExact(arcId),
                 raft.getLiveVoters(),
                 raft.getAwaitedNodes(),
@@ -162,8 +165,8 @@ public final class ArcReplica {
                 machine == null ? 0 : machine.getWriteSample().getMutationCount());
     }
 
-    public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, @Nullable Position after) {
-        return new PeerMessage.SnapshotRequest(arcId, transferId, minSnapshotIndex, minSnapshotTerm, after);
+    public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, int maxBytes, @Nullable Position after) {
+        return new PeerMessage.SnapshotRequest(arcId, transferId, minSnapshotIndex, minSnapshotTerm, maxBytes, after);
     }
 
     /** Returns whether the snapshot of {@code state} should replace this replica's own state. */
@@ -184,8 +187,13 @@ public final class ArcReplica {
     public void beginSnapshot(ArcState state) {
         discardState();
         installingArc = state.arc();
+        receivedUsage = Usage.ZERO;
         minSnapshotIndex = state.appliedIndex();
         minSnapshotTerm = state.appliedTerm();
+    }
+
+    public void addReceivedUsage(Usage usage) {
+        receivedUsage = receivedUsage.add(usage);
     }
 
     /** Deletes the documents of a snapshot that will not be completed. */

@@ -22,7 +22,6 @@ import io.arcstore.raft.Voter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -192,13 +191,12 @@ public final class ReplicaSet {
         }
     }
 
-    /** Bounds the logs, in memory and on disk, and deletes replicas that are no longer placed here. */
+    /** Bounds the log on disk, and deletes replicas that are no longer placed here. */
     public void runMaintenance() {
         deleteUnplacedReplicas();
         if (replicas.values().stream().allMatch(ArcReplica::isApplied)) {
             unclaimedLogs.clear();
         }
-        trimRetainedEntries();
         if (unclaimedLogs.isEmpty()
                 && context.log().isCheckpointDue(context.options().checkpointBytes())) {
             context.counters().increment(Counter.CHECKPOINTS);
@@ -302,31 +300,6 @@ public final class ReplicaSet {
                 startTicking(replica);
             }
         }
-    }
-
-    /** Drops the largest logs until the rest fit. Replicas that needed their entries will get snapshots. */
-    private void trimRetainedEntries() {
-        long excessBytes = replicas.values().stream()
-                        .mapToLong(ReplicaSet::getRetainedBytes)
-                        .sum()
-                - context.options().retainedLogBytes();
-        if (excessBytes <= 0) {
-            return;
-        }
-        for (ArcReplica replica : replicas.values().stream()
-                .sorted(Comparator.comparingLong(ReplicaSet::getRetainedBytes).reversed())
-                .toList()) {
-            ArcStateMachine machine = replica.findMachine();
-            if (excessBytes > 0 && machine != null) {
-                excessBytes -= getRetainedBytes(replica);
-                replica.getRaft().compactLog(machine.getAppliedIndex(), true);
-            }
-        }
-    }
-
-    private static long getRetainedBytes(ArcReplica replica) {
-        ArcStateMachine machine = replica.findMachine();
-        return machine == null ? 0 : replica.getRaft().getLog().getByteCount(0, machine.getAppliedIndex());
     }
 
     private void persistUnappliedEntries() {

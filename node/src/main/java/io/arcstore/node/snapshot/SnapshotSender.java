@@ -29,7 +29,8 @@ public final class SnapshotSender {
 
     private final NodeContext context;
     private final ReplicaSet replicas;
-    /** The latest transfer of each arc to each peer. A finished one stays a while, for {@link #getSentCount}. */
+    private final ReadLatencyMonitor readLatency;
+    /** The latest transfer of each arc to each peer. A finished one stays a while, for {@link #getLowestSnapshotIndex}. */
     private final Map<Destination, Transfer> transfers = new LinkedHashMap<>();
 
     private record Destination(long arcId, String peerId) {}
@@ -43,7 +44,6 @@ public final class SnapshotSender {
 
         byte[] header;
         long lastRequestNanos;
-        long sentCount;
 
         Transfer(long id, ArcState state, StoreSnapshot snapshot, byte[] header) {
             this.id = id;
@@ -61,15 +61,18 @@ public final class SnapshotSender {
         }
     }
 
-    public SnapshotSender(NodeContext context, ReplicaSet replicas) {
+    public SnapshotSender(NodeContext context, ReplicaSet replicas, ReadLatencyMonitor readLatency) {
+        this.readLatency = readLatency;
         this.context = context;
         this.replicas = replicas;
     }
 
-    /** Returns how many documents the latest transfer of an arc has sent to {@code peerId}. */
-    public long getSentCount(long arcId, String peerId) {
-        Transfer transfer = transfers.get(new Destination(arcId, peerId));
-        return transfer == null ? 0 : transfer.sentCount;
+    /** Returns the lowest index of the snapshots of an arc that are being sent or installed, or Long.MAX_VALUE. */
+    long getLowestSnapshotIndex(long arcId) {
+        return transfers.values().stream()
+                .filter(transfer -> transfer.state.arc().id() == arcId)
+                .mapToLong(transfer -> transfer.state.appliedIndex())
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     public void onRequest(String peerId, SnapshotRequest request) {
@@ -133,12 +136,11 @@ public final class SnapshotSender {
         Position after = request.after();
         List<Scan> scans = List.of(after == null ? whole : whole.continueAfter(after));
         byte[] header = after == null ? transfer.header : new byte[0];
-        int chunkBytes = context.options().snapshotChunkBytes();
+        int chunkBytes = Math.clamp(request.maxBytes(), 1, context.options().snapshotChunkBytes());
         snapshot.read(
                 view -> ScanExecutor.runScans(view, extent.getLane(), scans, chunkBytes)
                         .getFirst(),
                 content -> {
-                    transfer.sentCount += content.documents().size();
                     context.counters()
                             .add(
                                     Counter.MIGRATED_BYTES_OUT,
@@ -154,7 +156,8 @@ public final class SnapshotSender {
                                             transfer.state.appliedIndex(),
                                             after,
                                             header,
-                                            content));
+                                            content,
+                                            readLatency.areReadsSlow()));
                     if (!content.hasMore()) {
                         transfer.close();
                     }

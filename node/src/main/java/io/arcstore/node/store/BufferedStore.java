@@ -8,6 +8,7 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
 import io.arcstore.node.NodeOptions;
 import io.arcstore.node.core.DeferredTask;
+import io.arcstore.node.port.DocumentImport;
 import io.arcstore.node.port.DocumentStore;
 import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.port.StoreOperation.DeleteDocument;
@@ -151,6 +152,11 @@ public final class BufferedStore {
     public StoreSnapshot openSnapshot() {
         submit();
         return store.openSnapshot();
+    }
+
+    /** Starts a bulk load, which bypasses the cache. Its documents may be read only after a {@link #flush}. */
+    public DocumentImport startImport(Arc arc) {
+        return store.startImport(arc.id(), arc.extent().getLane());
     }
 
     public Usage getUsage(long arcId) {

@@ -62,6 +62,36 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
     }
 
     @Test
+    void anImportReplacesADeletedIntervalOnlyWhenItIsCommitted() {
+        writeBatch(createPuts(1, 0, 2000));
+        writeBatch(List.of(
+                new DeleteInterval(ARC_ID, 0, Interval.ALL), new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO)));
+        List<StoredDocument> documents =
+                List.of(createPut(1, 1, 5001).document(), createPut(1, 2, 5002).document());
+        DocumentImport aborted = store.startImport(ARC_ID, 0);
+        aborted.append(List.of(createPut(1, 3, 5003).document()), false, () -> {});
+        aborted.abort();
+        DocumentImport empty = store.startImport(ARC_ID, 0);
+        awaitCallback(callback -> empty.append(List.of(), true, callback));
+        empty.commit();
+        DocumentImport imported = store.startImport(ARC_ID, 0);
+        awaitCallback(callback -> imported.append(documents.subList(0, 1), false, callback));
+        awaitCallback(callback -> imported.append(documents.subList(1, 2), true, callback));
+        StoreSnapshot before = store.openSnapshot();
+
+        imported.commit();
+        awaitCallback(store::flush);
+
+        assertThat(scanVersions(before, 0, Interval.ALL, false)).isEmpty();
+        before.close();
+        assertThat(scanVersions(store, 0, Interval.ALL, false)).containsExactly(5001L, 5002L);
+        reopenStore();
+        assertThat(scanVersions(store, 0, Interval.ofSubtree(encodeRoot(1)), true))
+                .containsExactly(5002L, 5001L);
+        assertThat(awaitExactUsage(ARC_ID)).isEqualTo(sumUsage(documents));
+    }
+
+    @Test
     void metadataIsLoadedInUnsignedKeyOrder() {
         writeBatch(List.of(
                 new PutMetadata(new byte[] {-1}, new byte[] {1}),

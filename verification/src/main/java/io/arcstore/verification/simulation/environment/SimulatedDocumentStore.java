@@ -1,5 +1,7 @@
 package io.arcstore.verification.simulation.environment;
 
+import io.arcstore.node.port.DocumentImport;
+import io.arcstore.model.StoredDocument;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 
 import io.arcstore.model.Usage;
@@ -67,6 +69,28 @@ public final class SimulatedDocumentStore implements DocumentStore {
             visibleIndex = index;
             onWritten.run();
         });
+    }
+
+    @Override
+    public DocumentImport startImport(long arcId, int lane) {
+        List<StoreOperation> puts = new ArrayList<>();
+        return new DocumentImport() {
+            @Override
+            public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
+                documents.forEach(document -> puts.add(new StoreOperation.PutDocument(arcId, lane, document)));
+                disk.loop.post(disk.drawLatency(), onAppended);
+            }
+
+            @Override
+            public void commit() {
+                write(puts, () -> {});
+            }
+
+            @Override
+            public void abort() {
+                puts.clear();
+            }
+        };
     }
 
     @Override

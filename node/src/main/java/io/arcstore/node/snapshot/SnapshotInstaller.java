@@ -1,0 +1,113 @@
+package io.arcstore.node.snapshot;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Usage;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.DeferredTask;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.DocumentImport;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.store.MetadataKind;
+import io.arcstore.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Replaces the state of a replica by a snapshot.
+ *
+ * <ol>
+ *   <li>The old state is deleted and a marker is stored. The documents collect in an import, which a crash discards.
+ *   <li>A flush makes the marker durable. From here on a restart finds it, and deletes the documents of the arc.
+ *   <li>The import is committed. Then one batch stores the new state and deletes the marker.
+ *   <li>A second flush makes that durable, and only then does the replica accept entries.
+ * </ol>
+ */
+final class SnapshotInstaller {
+    /** Each flush adds a file that has to be compacted, so snapshots that complete within this time share theirs. */
+    private static final long GROUPING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final NodeContext context;
+    private final DeferredTask groupTask;
+    private final List<Installation> completed = new ArrayList<>();
+    private final Set<Long> installingArcIds = new HashSet<>();
+
+    /** A snapshot whose first chunk has arrived. */
+    record Installation(ArcReplica replica, SnapshotHeader header, DocumentImport documents) {}
+
+    SnapshotInstaller(NodeContext context) {
+        this.context = context;
+        this.groupTask = new DeferredTask(context.scheduler(), GROUPING_DELAY_NANOS, this::installCompleted);
+    }
+
+    /** Returns whether a snapshot of the arc is between {@link #addCompleted} and its last step. */
+    boolean isInstalling(long arcId) {
+        return installingArcIds.contains(arcId);
+    }
+
+    Installation beginInstallation(ArcReplica replica, SnapshotHeader header) {
+        Arc arc = header.state().arc();
+        replica.beginSnapshot(header.state());
+        context.store()
+                .putMetadata(
+                        MetadataKind.PARTIAL_SNAPSHOT.createKey(arc.id(), 0),
+                        Codec.of(Arc.class).encode(arc));
+        StoreOperation tracking = new StoreOperation.TrackUsage(
+                arc.id(), arc.extent().getLane(), arc.extent().interval(), Usage.ZERO);
+        context.store().add(tracking, 0);
+        return new Installation(replica, header, context.store().startImport(arc));
+    }
+
+    void abortInstallation(Installation installation) {
+        context.counters().increment(Counter.SNAPSHOTS_ABORTED);
+        installation.documents().abort();
+        installation.replica().abortSnapshot();
+    }
+
+    /** Takes over a snapshot whose documents are all in its import. */
+    void addCompleted(Installation installation) {
+        installingArcIds.add(installation.replica().getArcId());
+        completed.add(installation);
+        groupTask.request();
+    }
+
+    /** Installs the completed snapshots without waiting for more. */
+    void installCompleted() {
+        List<Installation> group = List.copyOf(completed);
+        completed.clear();
+        if (!group.isEmpty()) {
+            context.store().flush(() -> {
+                List<Runnable> lastSteps = new ArrayList<>();
+                group.forEach(installation -> commitInstallation(installation, lastSteps));
+                context.store().flush(() -> lastSteps.forEach(Runnable::run));
+            });
+        }
+    }
+
+    private void commitInstallation(Installation installation, List<Runnable> lastSteps) {
+        ArcReplica replica = installation.replica();
+        lastSteps.add(() -> installingArcIds.remove(replica.getArcId()));
+        if (replica.isClosed()) {
+            abortInstallation(installation);
+            return;
+        }
+        installation.documents().commit();
+        SnapshotHeader header = installation.header();
+        ArcStateMachine machine = new ArcStateMachine(
+                context,
+                header.state(),
+                context.store().createKeyspace(header.state().arc()));
+        machine.getResults().load(header.recordedResults(), false);
+        replica.storeSnapshotState(machine);
+        lastSteps.add(() -> {
+            if (!replica.isClosed()) {
+                context.counters().increment(Counter.SNAPSHOTS_INSTALLED);
+                replica.completeSnapshot(machine);
+            }
+        });
+    }
+}

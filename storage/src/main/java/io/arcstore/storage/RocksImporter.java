@@ -1,0 +1,155 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Usage;
+import io.arcstore.node.port.DocumentImport;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/**
+ * Writes each {@link DocumentImport} as one table file and ingests that. The documents skip the writer thread, the
+ * memtable and, where the file fits between existing ones, every compaction.
+ */
+final class RocksImporter implements AutoCloseable {
+    private static final int THREAD_COUNT = 4;
+    private static final String FILE_SUFFIX = ".import";
+
+    private final RocksDatabase database;
+    private final Path directory;
+    private final CallbackDispatcher dispatcher;
+    private final Committer committer;
+    private final WorkerPool workers;
+    private final Set<TableImport> openImports = ConcurrentHashMap.newKeySet();
+    private final Options tableOptions;
+    private final EnvOptions fileOptions =
+            new EnvOptions().setBytesPerSync(1 << 20).setAllowFallocate(false);
+    private long lastFileNumber;
+
+    /** Orders an ingestion among the writes of the store. */
+    interface Committer {
+        void commitImport(long arcId, Usage usage, WorkerPool.Task ingestion);
+    }
+
+    RocksImporter(RocksDatabase database, CallbackDispatcher dispatcher, Committer committer) {
+        this.database = database;
+        this.directory = Path.of(database.rocks().getName());
+        this.dispatcher = dispatcher;
+        this.committer = committer;
+        workers = new WorkerPool("arcstore-import", THREAD_COUNT, dispatcher);
+        tableOptions = new Options(
+                database.options().createDatabaseOptions(false),
+                database.options().createDocumentOptions());
+    }
+
+    /** Deletes the files of the imports that an earlier process did not commit. */
+    static void deleteAbandonedFiles(Path directory) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + FILE_SUFFIX)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    DocumentImport startImport(long arcId, int lane) {
+        TableImport started =
+                new TableImport(arcId, lane, directory.resolve("snapshot-" + ++lastFileNumber + FILE_SUFFIX));
+        openImports.add(started);
+        return started;
+    }
+
+    /** The writer thread of the store must have ended. */
+    @Override
+    public void close() {
+        workers.close();
+        openImports.forEach(open -> open.fileWriter.close());
+        tableOptions.close();
+        fileOptions.close();
+    }
+
+    private final class TableImport implements DocumentImport {
+        private final SstFileWriter fileWriter = new SstFileWriter(fileOptions, tableOptions);
+        private final long arcId;
+        private final int lane;
+        private final Path file;
+        private volatile Usage usage = Usage.ZERO;
+
+        /** An abort can overtake an append that is queued for another thread. */
+        private boolean isAborted;
+
+        TableImport(long arcId, int lane, Path file) {
+            this.arcId = arcId;
+            this.lane = lane;
+            this.file = file;
+        }
+
+        @Override
+        public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
+            workers.submitTask(() -> {
+                writeDocuments(documents, isLast);
+                dispatcher.dispatchCallback(onAppended);
+            });
+        }
+
+        @Override
+        public void commit() {
+            if (usage.documentCount() > 0) {
+                committer.commitImport(arcId, usage, this::ingestFile);
+            }
+        }
+
+        @Override
+        public void abort() {
+            workers.submitTask(this::deleteFile);
+        }
+
+        private synchronized void writeDocuments(List<StoredDocument> documents, boolean isLast)
+                throws RocksDBException {
+            if (isAborted) {
+                return;
+            }
+            if (usage.documentCount() == 0 && !documents.isEmpty()) {
+                fileWriter.open(file.toString());
+            }
+            long byteCount = 0;
+            for (StoredDocument document : documents) {
+                fileWriter.put(RecordCodec.encodeKey(lane, document.position()), RecordCodec.encodeDocument(document));
+                byteCount += document.getByteCount();
+            }
+            usage = usage.add(new Usage(documents.size(), byteCount));
+            if (isLast) {
+                if (usage.documentCount() > 0) {
+                    fileWriter.finish();
+                }
+                closeWriter();
+            }
+        }
+
+        private void ingestFile() throws RocksDBException {
+            try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
+                database.rocks()
+                        .ingestExternalFile(database.documents(), List.of(file.toString()), options.setMoveFiles(true));
+            }
+        }
+
+        private synchronized void deleteFile() throws IOException {
+            isAborted = true;
+            closeWriter();
+            Files.deleteIfExists(file);
+        }
+
+        private void closeWriter() {
+            fileWriter.close();
+            openImports.remove(this);
+        }
+    }
+}
