@@ -1,10 +1,10 @@
 package io.arcstore.verification.simulation.environment;
 
-import io.arcstore.node.port.DocumentImport;
-import io.arcstore.model.StoredDocument;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 
+import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
+import io.arcstore.node.port.DocumentImport;
 import io.arcstore.node.port.DocumentStore;
 import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.port.StoreOperation.TrackUsage;
