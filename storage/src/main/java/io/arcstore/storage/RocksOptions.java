@@ -26,7 +26,7 @@ final class RocksOptions implements AutoCloseable {
     private static final long MAX_MEMTABLE_BYTES = 128 << 20;
     private static final long MIN_CACHE_SHARD_BYTES = 16 << 20;
     private static final int MAX_CACHE_SHARD_BITS = 5;
-    private static final int BLOCK_BYTES = 16 << 10;
+    private static final int BLOCK_BYTES = Integer.getInteger("block", 16) << 10;
     private static final int FILTER_BITS_PER_KEY = 10;
     /** Every read examines the range tombstones of the memtable. */
     private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 64;
@@ -55,6 +55,8 @@ final class RocksOptions implements AutoCloseable {
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)
                 .setAtomicFlush(true)
+                .setUseDirectReads(Boolean.getBoolean("directReads"))
+                .setAllowMmapReads(Boolean.getBoolean("mmap"))
                 .setAvoidFlushDuringShutdown(true)
                 .setWriteBufferManager(registerObject(new WriteBufferManager(3 * memtableBytes, blockCache)))
                 .setAllowConcurrentMemtableWrite(false)
@@ -75,10 +77,11 @@ final class RocksOptions implements AutoCloseable {
 
     ColumnFamilyOptions createDocumentOptions() {
         BlockBasedTableConfig table = createTableConfig()
-                .setFilterPolicy(registerObject(new BloomFilter(FILTER_BITS_PER_KEY)))
-                .setWholeKeyFiltering(true)
+                .setFilterPolicy(
+                        Boolean.getBoolean("noFilter") ? null : registerObject(new BloomFilter(FILTER_BITS_PER_KEY)))
+                .setWholeKeyFiltering(!Boolean.getBoolean("prefixFilterOnly"))
                 // A reverse step decodes from the previous restart point, and keys are small beside documents.
-                .setBlockRestartInterval(4)
+                .setBlockRestartInterval(Integer.getInteger("restart", 4))
                 .setPinL0FilterAndIndexBlocksInCache(true);
         // Only Options, not ColumnFamilyOptions, has a setter for the collector.
         Options collectorOptions = registerObject(new Options());
@@ -92,9 +95,13 @@ final class RocksOptions implements AutoCloseable {
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setWriteBufferSize(memtableBytes)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setCompressionType(CompressionType.valueOf(System.getProperty("upper", "LZ4") + "_COMPRESSION"))
+                .setBottommostCompressionType(
+                        CompressionType.valueOf(System.getProperty("bottom", "LZ4") + "_COMPRESSION"))
+                .setCompactionStyle(org.rocksdb.CompactionStyle.valueOf(System.getProperty("style", "LEVEL")))
+                .setLevel0FileNumCompactionTrigger(Integer.getInteger("level0", 4))
                 .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
-                .setMaxBytesForLevelBase(4 * memtableBytes);
+                .setMaxBytesForLevelBase(Integer.getInteger("base", 4) * memtableBytes);
     }
 
     /** Metadata is rewritten often and read only at a start, so it has no filters and stays out of document files. */

@@ -18,6 +18,12 @@ final class TestFiles {
                 .toList();
     }
 
+    static long sumFileBytes(Path directory, String suffix) {
+        return listFiles(directory, suffix).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
     static void flipBit(Path file, long offset, int bitIndex) throws IOException {
         try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
             content.seek(offset);

@@ -1,0 +1,107 @@
+package io.arcstore.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Usage;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreOperation.PutDocument;
+import io.arcstore.node.port.StoreOperation.TrackUsage;
+import io.arcstore.node.port.StoreView;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** A document store with one arc and blocking calls, for the benchmarks. It batches operations as a busy node does. */
+final class BenchmarkStore implements AutoCloseable {
+    static final long ARC_ID = 1;
+
+    private static final int BATCH_OPERATIONS = 1000;
+    private static final long MEMORY_BUDGET_BYTES = Long.getLong("budget", 256) << 20;
+
+    private final Path directory;
+    private final List<byte[]> sampleDocuments;
+    private final RocksDocumentStore store;
+    private final List<StoreOperation> batch = new ArrayList<>();
+    private final Random random = new Random(1);
+
+    /** @param sampleFile has one JSON document per line, from which the stored documents are drawn */
+    BenchmarkStore(Path directory, Path sampleFile) throws IOException {
+        this.directory = directory;
+        sampleDocuments = Files.readAllLines(sampleFile).stream()
+                .map(line -> line.getBytes(UTF_8))
+                .toList();
+        store = RocksDocumentStore.open(
+                directory, true, MEMORY_BUDGET_BYTES, Runnable::run, Throwable::printStackTrace);
+        if (!Boolean.getBoolean("untracked")) {
+            addOperation(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO));
+        }
+    }
+
+    static Position encodePath(String path) {
+        return PositionCodec.encode(Coordinate.parse(path), RootDepths.DEFAULT);
+    }
+
+    void putDocument(Position position) {
+        byte[] json = sampleDocuments.get(random.nextInt(sampleDocuments.size()));
+        addOperation(new PutDocument(ARC_ID, 0, new StoredDocument(position, random.nextInt(1 << 30), json)));
+    }
+
+    void addOperation(StoreOperation operation) {
+        batch.add(operation);
+        if (batch.size() == BATCH_OPERATIONS) {
+            writeBatch();
+        }
+    }
+
+    void writeBatch() {
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        store.write(batch, () -> written.complete(null));
+        batch.clear();
+        written.join();
+    }
+
+    <T> T readResult(Function<StoreView, T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        store.read(task, result::complete);
+        return result.join();
+    }
+
+    void awaitCompactions() throws RocksDBException, InterruptedException {
+        RocksDB rocks = store.getDatabase().rocks();
+        do {
+            Thread.sleep(200);
+        } while (rocks.getLongProperty("rocksdb.num-running-compactions") > 0
+                || rocks.getLongProperty("rocksdb.num-running-flushes") > 0);
+    }
+
+    void evictPageCache() throws IOException, InterruptedException {
+        for (Path file : TestFiles.listFiles(directory, ".sst")) {
+            new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none")
+                    .inheritIO()
+                    .start()
+                    .waitFor();
+        }
+    }
+
+    long sumTableBytes() {
+        return TestFiles.sumFileBytes(directory, ".sst");
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}
