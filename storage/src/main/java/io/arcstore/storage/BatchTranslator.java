@@ -82,7 +82,6 @@ final class BatchTranslator {
             StoredDocument document = entry.getValue().document();
             if (document == null) {
                 target.delete(entry.getKey());
-                reclaimer.recordPointDeletion(entry.getValue().position());
             } else {
                 target.put(entry.getKey(), RecordCodec.encodeDocument(document));
             }
@@ -104,6 +103,9 @@ final class BatchTranslator {
         int addedDocumentCount = (newByteCount == ABSENT ? 0 : 1) - (oldByteCount == ABSENT ? 0 : 1);
         int addedByteCount = Math.max(newByteCount, 0) - Math.max(oldByteCount, 0);
         usage.recordChange(arcId, lane, change.position(), new Usage(addedDocumentCount, addedByteCount));
+        if (newByteCount == ABSENT) {
+            reclaimer.recordPointDeletion(lane, change.position(), Math.max(oldByteCount, 0));
+        }
     }
 
     /** Returns the size of a document that is not in {@link #changes}. Filters answer for most new documents. */
@@ -128,16 +130,17 @@ final class BatchTranslator {
         if (interval.isEmpty()) {
             return;
         }
-        byte[] startKey = RecordCodec.encodeKey(lane, interval.start());
-        byte[] endKey = RecordCodec.encodeKey(lane, interval.end());
+        KeyRange range = new KeyRange(lane, interval);
+        byte[] startKey = range.encodeStart();
+        byte[] endKey = range.encodeEnd();
         Map<byte[], Change> enclosedChanges = changes.subMap(startKey, endKey);
-        Map<Position, Integer> byteCounts = readByteCounts(lane, interval);
+        Map<Position, Integer> byteCounts = readByteCounts(range);
         if (byteCounts.size() > MAX_POINT_DELETES_PER_INTERVAL) {
             enclosedChanges.clear();
             target.deleteRange(startKey, endKey);
             rangeDeletions.add(deletion);
             usage.recordRangeDeletion(deletion.arcId(), lane, interval);
-            reclaimer.recordRangeDeletion(startKey, endKey);
+            reclaimer.recordRangeDeletion(range);
             return;
         }
         byteCounts.keySet().removeIf(position -> isRangeDeleted(lane, position));
@@ -150,9 +153,9 @@ final class BatchTranslator {
     }
 
     /** Returns the sizes of the documents before this batch, and stops after too many for point deletes. */
-    private Map<Position, Integer> readByteCounts(int lane, Interval interval) {
+    private Map<Position, Integer> readByteCounts(KeyRange range) {
         Map<Position, Integer> byteCounts = new TreeMap<>();
-        try (RocksCursor cursor = new RocksCursor(database.rocks(), readOptions, lane, interval, false)) {
+        try (RocksCursor cursor = new RocksCursor(database.rocks(), readOptions, range, false, null)) {
             Position position;
             while (byteCounts.size() <= MAX_POINT_DELETES_PER_INTERVAL && (position = cursor.advance()) != null) {
                 byteCounts.put(position, cursor.getByteCount());

@@ -6,15 +6,20 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.node.port.DocumentCursor;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 
 /** A bounded RocksDB iterator. Inside one root it skips every file whose prefix filter excludes that root. */
 final class RocksCursor implements DocumentCursor {
+    /** A step over more deleted or overwritten entries than this is reported. */
+    static final int MAX_UNREPORTED_TOMBSTONES = 128;
+
     /** Receives every key, and each value that fits, which saves two allocations per document. */
     private static final ThreadLocal<byte[]> BUFFER = ThreadLocal.withInitial(() -> new byte[16 << 10]);
 
@@ -24,22 +29,33 @@ final class RocksCursor implements DocumentCursor {
     private final Slice lowerBound;
     private final Slice upperBound;
     private final ReadOptions readOptions;
-    private final RocksIterator iterator;
+    private final RocksDB rocks;
+    private final @Nullable Consumer<KeyRange> tombstoneListener;
     private final byte[] buffer = BUFFER.get();
+    private RocksIterator iterator;
     private @Nullable Position pendingBoundary;
     private @Nullable Position position;
 
-    RocksCursor(RocksDB rocks, ReadOptions baseOptions, int lane, Interval interval, boolean isDescending) {
-        this.lane = lane;
-        this.interval = interval;
+    /** @param tombstoneListener receives the first long run of tombstones that the cursor steps over */
+    RocksCursor(
+            RocksDB rocks,
+            ReadOptions baseOptions,
+            KeyRange range,
+            boolean isDescending,
+            @Nullable Consumer<KeyRange> tombstoneListener) {
+        this.rocks = rocks;
+        this.tombstoneListener = tombstoneListener;
+        this.lane = range.lane();
+        this.interval = range.interval();
         this.isDescending = isDescending;
         boolean isInsideOneRoot =
                 interval.start().getRootHash() == interval.end().getRootHash();
-        lowerBound = new Slice(RecordCodec.encodeKey(lane, interval.start()));
-        upperBound = new Slice(RecordCodec.encodeKey(lane, interval.end()));
+        lowerBound = new Slice(range.encodeStart());
+        upperBound = new Slice(range.encodeEnd());
         readOptions = new ReadOptions(baseOptions)
                 .setIterateLowerBound(lowerBound)
                 .setIterateUpperBound(upperBound)
+                .setMaxSkippableInternalKeys(tombstoneListener == null ? 0 : MAX_UNREPORTED_TOMBSTONES)
                 .setTotalOrderSeek(!isInsideOneRoot);
         iterator = rocks.newIterator(readOptions);
         pendingBoundary = isDescending ? interval.end() : interval.start();
@@ -49,12 +65,16 @@ final class RocksCursor implements DocumentCursor {
     public @Nullable Position advance() {
         Position boundary = pendingBoundary;
         pendingBoundary = null;
-        if (boundary != null) {
-            position = seekBoundary(boundary);
-        } else if (position != null) {
-            position = stepIterator();
+        try {
+            if (boundary != null) {
+                position = moveIterator(boundary, true);
+            } else if (position != null) {
+                position = moveIterator(position, false);
+            }
+            return position;
+        } catch (RocksDBException exception) {
+            throw RocksDatabase.translateException(exception);
         }
-        return position;
     }
 
     @Override
@@ -88,7 +108,26 @@ final class RocksCursor implements DocumentCursor {
         return Objects.requireNonNull(position, "the cursor is not at a document");
     }
 
-    private @Nullable Position seekBoundary(Position boundary) {
+    /** Seeks the boundary {@code origin}, or steps on from the document at {@code origin}. */
+    private @Nullable Position moveIterator(Position origin, boolean isSeek) throws RocksDBException {
+        try {
+            return isSeek ? seekBoundary(origin) : stepIterator();
+        } catch (RocksDBException exception) {
+            if (tombstoneListener == null || !RocksDatabase.hasStatus(exception, Status.Code.Incomplete)) {
+                throw exception;
+            }
+        }
+        iterator.close();
+        iterator = rocks.newIterator(readOptions.setMaxSkippableInternalKeys(0));
+        Position found = seekBoundary(isSeek || isDescending ? origin : origin.getSuccessor());
+        Interval skipped = isDescending
+                ? new Interval(found == null ? interval.start() : found, origin)
+                : new Interval(origin, found == null ? interval.end() : found.getSuccessor());
+        tombstoneListener.accept(new KeyRange(lane, skipped.intersect(interval)));
+        return found;
+    }
+
+    private @Nullable Position seekBoundary(Position boundary) throws RocksDBException {
         Interval remaining = interval.intersect(
                 isDescending ? new Interval(interval.start(), boundary) : new Interval(boundary, interval.end()));
         if (remaining.isEmpty()) {
@@ -103,7 +142,7 @@ final class RocksCursor implements DocumentCursor {
         return remaining.end().equals(found) ? stepIterator() : found;
     }
 
-    private @Nullable Position stepIterator() {
+    private @Nullable Position stepIterator() throws RocksDBException {
         if (isDescending) {
             iterator.prev();
         } else {
@@ -112,16 +151,12 @@ final class RocksCursor implements DocumentCursor {
         return readPosition();
     }
 
-    private @Nullable Position readPosition() {
-        if (iterator.isValid()) {
-            int keyLength = iterator.key(buffer);
-            return new Position(Arrays.copyOfRange(buffer, 1, keyLength));
-        }
-        try {
+    private @Nullable Position readPosition() throws RocksDBException {
+        if (!iterator.isValid()) {
             iterator.status();
             return null;
-        } catch (RocksDBException exception) {
-            throw RocksDatabase.translateException(exception);
         }
+        int keyLength = iterator.key(buffer);
+        return new Position(Arrays.copyOfRange(buffer, 1, keyLength));
     }
 }

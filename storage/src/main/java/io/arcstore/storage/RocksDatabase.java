@@ -66,9 +66,13 @@ record RocksDatabase(
         return manifestName.matches("MANIFEST-[0-9]+") && Files.exists(directory.resolve(manifestName));
     }
 
-    static RuntimeException translateException(RocksDBException exception) {
+    static boolean hasStatus(RocksDBException exception, Status.Code code) {
         Status status = exception.getStatus();
-        return status != null && status.getCode() == Status.Code.Corruption
+        return status != null && status.getCode() == code;
+    }
+
+    static RuntimeException translateException(RocksDBException exception) {
+        return hasStatus(exception, Status.Code.Corruption)
                 ? new CorruptDataException("the document store is damaged: " + exception.getMessage(), exception)
                 : new UncheckedIOException(
                         "the document store failed: " + exception.getMessage(), new IOException(exception));

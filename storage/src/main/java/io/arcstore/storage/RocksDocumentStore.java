@@ -128,7 +128,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                 snapshot = latestSnapshot;
             }
             try {
-                runRead(snapshot, task, callback);
+                runRead(new RocksView(snapshot, reclaimer::reportTombstones), task, callback);
             } finally {
                 snapshot.release();
             }
@@ -175,8 +175,8 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         }
     }
 
-    private <T> void runRead(SharedSnapshot snapshot, Function<StoreView, T> task, Consumer<T> callback) {
-        try (RocksView view = new RocksView(snapshot)) {
+    private <T> void runRead(RocksView view, Function<StoreView, T> task, Consumer<T> callback) {
+        try (view) {
             T result = task.apply(view);
             dispatcher.dispatchCallback(() -> callback.accept(result));
         }
@@ -190,6 +190,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         writeBatch.clear();
         latestSnapshot = new SharedSnapshot(database.rocks(), true);
         previous.release();
+        usage.forEachChange(reclaimer::recordUsage);
         usage.publishChanges(this::startMeasurement);
         reclaimer.startReclamation();
     }
@@ -197,6 +198,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     /** Publishes the stored counters first, because a finished measurement passes the table to the writer thread. */
     private void resumeMeasurements() {
         List<Runnable> starts = new ArrayList<>();
+        usage.forEachChange(reclaimer::recordUsage);
         usage.publishChanges((arcId, counter) -> starts.add(() -> startMeasurement(arcId, counter)));
         starts.forEach(Runnable::run);
     }
@@ -225,7 +227,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         long documentCount = 0;
         long byteCount = 0;
         Position next;
-        try (RocksView view = new RocksView(snapshot)) {
+        try (RocksView view = new RocksView(snapshot, null)) {
             RocksCursor cursor = view.openCursor(counter.lane(), remaining, false);
             while ((next = cursor.advance()) != null && documentCount < MEASUREMENT_STEP_DOCUMENTS) {
                 documentCount++;
@@ -259,7 +261,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             if (isClosed) {
                 throw new IllegalStateException("read was called on a closed snapshot");
             }
-            submitStep(captured -> runRead(captured, task, callback));
+            submitStep(captured -> runRead(new RocksView(captured, null), task, callback));
         }
 
         @Override

@@ -6,6 +6,7 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.node.port.StoreView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -15,9 +16,11 @@ import org.rocksdb.RocksDBException;
 final class RocksView implements StoreView, AutoCloseable {
     private final RocksDB rocks;
     private final ReadOptions readOptions;
+    private final @Nullable Consumer<KeyRange> tombstoneListener;
     private final List<RocksCursor> cursors = new ArrayList<>();
 
-    RocksView(SharedSnapshot snapshot) {
+    RocksView(SharedSnapshot snapshot, @Nullable Consumer<KeyRange> tombstoneListener) {
+        this.tombstoneListener = tombstoneListener;
         rocks = snapshot.getRocks();
         readOptions = snapshot.getReadOptions();
     }
@@ -34,7 +37,8 @@ final class RocksView implements StoreView, AutoCloseable {
 
     @Override
     public RocksCursor openCursor(int lane, Interval interval, boolean isDescending) {
-        RocksCursor cursor = new RocksCursor(rocks, readOptions, lane, interval, isDescending);
+        RocksCursor cursor =
+                new RocksCursor(rocks, readOptions, new KeyRange(lane, interval), isDescending, tombstoneListener);
         cursors.add(cursor);
         return cursor;
     }

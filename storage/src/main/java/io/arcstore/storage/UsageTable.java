@@ -105,6 +105,11 @@ final class UsageTable {
         }
     }
 
+    /** Passes on each unpublished counter by arc id, or null if the arc is no longer tracked. */
+    void forEachChange(BiConsumer<Long, @Nullable UsageCounter> consumer) {
+        changedArcIds.forEach(arcId -> consumer.accept(arcId, counters.get(arcId)));
+    }
+
     /** Publishes the changes, and passes each counter that needs a new measurement to {@code measurementStarter}. */
     void publishChanges(BiConsumer<Long, UsageCounter> measurementStarter) {
         for (long arcId : changedArcIds) {

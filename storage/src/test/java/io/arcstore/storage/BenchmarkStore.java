@@ -88,8 +88,16 @@ final class BenchmarkStore implements AutoCloseable {
     }
 
     void evictPageCache() throws IOException, InterruptedException {
+        runDdOnTables("iflag=nocache", "count=0");
+    }
+
+    void fillPageCache() throws IOException, InterruptedException {
+        runDdOnTables("of=/dev/null", "bs=1M");
+    }
+
+    private void runDdOnTables(String firstOperand, String secondOperand) throws IOException, InterruptedException {
         for (Path file : TestFiles.listFiles(directory, ".sst")) {
-            new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none")
+            new ProcessBuilder("dd", "if=" + file, firstOperand, secondOperand, "status=none")
                     .inheritIO()
                     .start()
                     .waitFor();

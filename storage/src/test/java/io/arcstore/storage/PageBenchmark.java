@@ -14,7 +14,9 @@ import io.arcstore.protocol.ScanResult;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 
 /**
@@ -24,11 +26,14 @@ import java.util.Random;
  */
 final class PageBenchmark {
     private static final int WRITES_PER_SHOPPER = 20;
+    private static final int MEASURED_ROUND_COUNT = 7;
+    private static final int COLD_WRITE_COUNT = 10_000;
     private static final int PAGES_PER_READ_TASK = 500;
     private static final boolean IS_NEWEST_FIRST = Boolean.getBoolean("newestFirst");
 
     private final BenchmarkStore store;
     private final int[] orderCounts;
+    private final Map<String, Double> results = new LinkedHashMap<>();
     private final Random random = new Random(2);
 
     /** The counters of a reader thread, which blocks only for the disk. */
@@ -54,29 +59,39 @@ final class PageBenchmark {
     public static void main(String[] arguments) throws Exception {
         int shopperCount = Integer.parseInt(arguments[2]);
         try (BenchmarkStore store = new BenchmarkStore(Path.of(arguments[0]), Path.of(arguments[1]))) {
-            PageBenchmark benchmark = new PageBenchmark(store, shopperCount);
-            benchmark.measureWrites();
-            benchmark.measurePages(500, 20_000);
-            System.out.printf(
-                    " block_cache_us=%.1f", benchmark.measurePages(500, 10_000).cpuNanos() / 1e7);
-            System.out.printf(
-                    " page_cache_us=%.1f",
-                    benchmark.measurePages(shopperCount, 10_000).cpuNanos() / 1e7);
-            store.evictPageCache();
-            ReadCost cold = benchmark.measurePages(shopperCount, 2000);
-            System.out.printf(
-                    " cold_us=%.1f disk_reads=%.2f disk_kb=%.1f%n",
-                    cold.cpuNanos() / 2e6, cold.diskReadCount() / 2e3, cold.diskBytes() / 2e6);
+            new PageBenchmark(store, shopperCount).runRounds();
         }
     }
 
-    private void measureWrites() throws Exception {
+    /** The cost of a page follows the compaction cycle, so pages are read after each of the last rounds of writes. */
+    private void runRounds() throws Exception {
         for (int shopper = 0; shopper < orderCounts.length; shopper++) {
             store.putDocument(encodeChild(shopper, "profile"));
             store.putDocument(encodeChild(shopper, "billing"));
         }
-        long writeCount = (long) WRITES_PER_SHOPPER * orderCounts.length;
-        for (long index = 2L * orderCounts.length; index < writeCount; index++) {
+        ProcessCounters counters = new ProcessCounters();
+        for (int round = 2; round < WRITES_PER_SHOPPER; round++) {
+            addWrites(orderCounts.length);
+            if (round >= WRITES_PER_SHOPPER - MEASURED_ROUND_COUNT) {
+                store.awaitCompactions();
+                measureRound();
+            }
+        }
+        double writeCount = (double) WRITES_PER_SHOPPER * orderCounts.length;
+        results.put("writer_us", counters.sumCpuNanos("arcstore-store") / 1e3 / writeCount);
+        results.put("flush_us", counters.sumCpuNanos("rocksdb:high") / 1e3 / writeCount);
+        results.put("compaction_us", counters.sumCpuNanos("rocksdb:low") / 1e3 / writeCount);
+        results.put("written_mb", ProcessCounters.readField("/proc/self/io", "wchar") / 1e6);
+        store.evictPageCache();
+        long startNanos = System.nanoTime();
+        addWrites(COLD_WRITE_COUNT);
+        results.put("cold_write_wall_us", (System.nanoTime() - startNanos) / 1e3 / COLD_WRITE_COUNT);
+        results.forEach((name, value) -> System.out.printf("%s=%.2f ", name, value));
+        System.out.println();
+    }
+
+    private void addWrites(int writeCount) {
+        for (int index = 0; index < writeCount; index++) {
             int shopper = random.nextInt(orderCounts.length);
             switch (random.nextInt(10)) {
                 case 0 -> store.putDocument(encodeChild(shopper, "profile"));
@@ -87,16 +102,23 @@ final class PageBenchmark {
             }
         }
         store.writeBatch();
-        ProcessCounters counters = new ProcessCounters();
-        long writerCpuNanos = counters.sumCpuNanos("arcstore");
-        store.awaitCompactions();
-        System.out.printf(
-                "writer_us=%.1f flush_us=%.1f compaction_us=%.1f written_mb=%d stored_mb=%d",
-                writerCpuNanos / 1e3 / writeCount,
-                counters.sumCpuNanos("rocksdb:high") / 1e3 / writeCount,
-                counters.sumCpuNanos("rocksdb:low") / 1e3 / writeCount,
-                ProcessCounters.readField("/proc/self/io", "wchar") / 1_000_000,
-                store.sumTableBytes() / 1_000_000);
+    }
+
+    private void measureRound() throws Exception {
+        measurePages(500, 3000);
+        addSample("block_cache_us", measurePages(500, 2000).cpuNanos() / 2e6);
+        addSample("page_cache_us", measurePages(orderCounts.length, 2000).cpuNanos() / 2e6);
+        store.evictPageCache();
+        ReadCost cold = measurePages(orderCounts.length, 1000);
+        addSample("cold_us", cold.cpuNanos() / 1e6);
+        addSample("disk_reads", cold.diskReadCount() / 1e3);
+        addSample("disk_kb", cold.diskBytes() / 1e6);
+        addSample("stored_mb", store.sumTableBytes() / 1e6);
+        store.fillPageCache();
+    }
+
+    private void addSample(String name, double value) {
+        results.merge(name, value / MEASURED_ROUND_COUNT, Double::sum);
     }
 
     /** Returns the total cost of {@code pageCount} pages of the first {@code shopperCount} shoppers. */
@@ -128,10 +150,11 @@ final class PageBenchmark {
     }
 
     private void verifyPage(int shopper, List<ScanResult> page) {
-        List<Position> expected = new ArrayList<>(List.of(encodeChild(shopper, "profile")));
+        List<Position> expected = new ArrayList<>();
         for (int order = orderCounts[shopper]; order > Math.max(0, orderCounts[shopper] - 10); order--) {
             expected.add(encodeOrder(shopper, order));
         }
+        expected.add(encodeChild(shopper, "profile"));
         expected.add(encodeChild(shopper, "billing"));
         List<Position> actual = page.stream()
                 .flatMap(result -> result.documents().stream())
@@ -145,8 +168,8 @@ final class PageBenchmark {
     private static List<Scan> createPageScans(int shopper) {
         Interval orders = Interval.ofDescendants(encodeChild(shopper, "orders"));
         return List.of(
-                Scan.ofDocument(encodeChild(shopper, "profile")),
                 new Scan(orders, !IS_NEWEST_FIRST, 10, Limits.MAX_COORDINATE_SEGMENTS),
+                Scan.ofDocument(encodeChild(shopper, "profile")),
                 Scan.ofDocument(encodeChild(shopper, "billing")));
     }
 

@@ -26,6 +26,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.PerfContext;
 import org.rocksdb.PerfLevel;
 import org.rocksdb.RocksDB;
@@ -95,26 +97,55 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
     }
 
     @Test
-    void largeDeletedIntervalGivesBackItsDiskSpace() {
-        for (int root = 0; root < 20; root++) {
-            writeBatch(createIncompressiblePuts(root, 1000));
-        }
-        awaitCallback(store::flush);
-        assertThat(sumTableBytes()).isGreaterThan(20_000_000);
+    void largeDeletedIntervalReleasesItsDiskSpace() {
+        writeTwentyRoots();
+
         writeBatch(List.of(new DeleteInterval(ARC_ID, 0, Interval.ALL)));
+
         runUntil(() -> sumTableBytes() < 100_000);
     }
 
     @Test
-    void scanStopsSteppingOverALongRunOfDeletedNeighbours() {
-        int deletedCount = 200_000;
-        writeBatch(createPuts(0, 0, deletedCount + 1));
-        for (int firstChild = 0; firstChild < deletedCount; firstChild += 500) {
+    void smallDeletedRootsReleaseTheirDiskSpaceWithoutLaterWrites() {
+        writeTwentyRoots();
+        reopenStore();
+
+        for (int root = 0; root < 19; root++) {
+            writeBatch(List.of(new DeleteInterval(ARC_ID, 0, Interval.ofSubtree(encodeRoot(root)))));
+        }
+
+        runUntil(() -> sumTableBytes() < 2_500_000);
+        assertThat(scanVersions(store, 0, Interval.ALL, false)).hasSize(1000);
+    }
+
+    @Test
+    void diskSpaceThatASnapshotHeldIsReleasedWithIt() {
+        writeTwentyRoots();
+        List<Path> initialFiles = TestFiles.listFiles(directory, ".sst");
+        StoreSnapshot snapshot = store.openSnapshot();
+        writeBatch(List.of(new DeleteInterval(ARC_ID, 0, Interval.ALL)));
+        runUntil(() -> initialFiles.stream().allMatch(file -> file.toFile().length() < 100_000));
+        assertThat(scanVersions(snapshot, 0, Interval.ALL, false)).hasSize(20_000);
+
+        snapshot.close();
+
+        runUntil(() -> sumTableBytes() < 100_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000, false", "100000, true", "1000, false", "1000, true"})
+    void scanStopsSkippingTombstonesOfAdjacentDeletions(int deletedCount, boolean isDescending) {
+        writeBatch(List.of(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO)));
+        writeBatch(createPuts(0, 0, deletedCount + 2));
+        for (int firstChild = 1; firstChild <= deletedCount; firstChild += 500) {
             writeBatch(IntStream.range(firstChild, firstChild + 500)
                     .<StoreOperation>mapToObj(child -> new DeleteDocument(ARC_ID, 0, encodeChild(0, child)))
                     .toList());
         }
-        runUntil(() -> countTombstonesBeforeFirstDocument() < 10_000);
+
+        assertThat(scanVersions(store, 0, Interval.ofSubtree(encodeRoot(0)), isDescending))
+                .containsExactlyInAnyOrder(0L, deletedCount + 1L);
+        runUntil(() -> countSkippedTombstones(isDescending) <= RocksCursor.MAX_UNREPORTED_TOMBSTONES);
     }
 
     @Test
@@ -140,23 +171,31 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
         assertThat(results).isEmpty();
     }
 
-    private long countTombstonesBeforeFirstDocument() {
+    private void writeTwentyRoots() {
+        writeBatch(List.of(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO)));
+        for (int root = 0; root < 20; root++) {
+            writeBatch(createIncompressiblePuts(root, 1000));
+        }
+        assertThat(awaitExactUsage(ARC_ID).documentCount()).isEqualTo(20_000);
+        awaitCallback(store::flush);
+        runUntil(() -> sumTableBytes() > 20_000_000);
+    }
+
+    private long countSkippedTombstones(boolean isDescending) {
         RocksDB rocks = openStore.getDatabase().rocks();
         return readResult(store, view -> {
             rocks.setPerfLevel(PerfLevel.ENABLE_COUNT);
             PerfContext counters = rocks.getPerfContext();
             counters.reset();
-            assertThat(view.openCursor(0, Interval.ofSubtree(encodeRoot(0)), false)
-                            .advance())
-                    .isNotNull();
+            var cursor = view.openCursor(0, Interval.ofSubtree(encodeRoot(0)), isDescending);
+            assertThat(cursor.advance()).isNotNull();
+            assertThat(cursor.advance()).isNotNull();
             return counters.getInternalDeleteSkippedCount();
         });
     }
 
     private long sumTableBytes() {
-        return TestFiles.listFiles(directory, ".sst").stream()
-                .mapToLong(file -> file.toFile().length())
-                .sum();
+        return TestFiles.sumFileBytes(directory, ".sst");
     }
 
     private static List<StoreOperation> createIncompressiblePuts(int root, int count) {

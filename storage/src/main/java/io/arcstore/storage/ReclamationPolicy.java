@@ -1,0 +1,117 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * Chooses the key ranges whose deletions justify a compaction: a dense run of deletions in one root, which would slow
+ * down scans, and an arc that has lost a quarter of its bytes. Scattered deletions in an arc that does not shrink are left
+ * to the compactions that its writes cause. See journal/storage-deletions.md. It is not thread-safe.
+ */
+final class ReclamationPolicy {
+    static final int MIN_RUN_DELETIONS = 4096;
+
+    private static final int MAX_TRACKED_RUNS = 1024;
+
+    /** Further ranges are left to the compactions of RocksDB. */
+    private static final int MAX_DUE_RANGES = 4096;
+
+    /** A range is due once it has at most this many bytes per deleted byte. */
+    private static final int MAX_BYTES_PER_DELETED_BYTE = 4;
+
+    /** A compaction rewrites whole files, so sizes below this one make no difference. */
+    private static final long NEGLIGIBLE_BYTES = 1 << 20;
+
+    private final ToLongFunction<KeyRange> sizeEstimator;
+
+    /** In order of the last deletion. */
+    private final SequencedMap<Root, Run> trackedRuns = new LinkedHashMap<>();
+
+    /** A due run grows until it is taken, so that its compaction includes the latest deletions. */
+    private final Map<Root, Run> dueRuns = new HashMap<>();
+
+    private final Map<Long, Long> peakBytesByArcId = new HashMap<>();
+    private final List<KeyRange> dueRanges = new ArrayList<>();
+
+    private record Root(int lane, long hash) {}
+
+    private record Run(Position first, Position last, int deletionCount, long byteCount) {
+        Run merge(Run other) {
+            return new Run(
+                    Position.min(first, other.first),
+                    Position.max(last, other.last),
+                    deletionCount + other.deletionCount,
+                    byteCount + other.byteCount);
+        }
+
+        KeyRange toRange(int lane) {
+            return new KeyRange(lane, new Interval(first, last.getSuccessor()));
+        }
+    }
+
+    ReclamationPolicy(ToLongFunction<KeyRange> sizeEstimator) {
+        this.sizeEstimator = sizeEstimator;
+    }
+
+    void recordPointDeletion(int lane, Position position, int byteCount) {
+        Root root = new Root(lane, position.getRootHash());
+        Run deletion = new Run(position, position, 1, byteCount);
+        if (dueRuns.computeIfPresent(root, (_, run) -> run.merge(deletion)) != null) {
+            return;
+        }
+        Run previous = trackedRuns.remove(root);
+        Run run = previous == null ? deletion : previous.merge(deletion);
+        if (run.deletionCount() % MIN_RUN_DELETIONS == 0 && isDense(lane, run)) {
+            dueRuns.put(root, run);
+            return;
+        }
+        trackedRuns.put(root, run);
+        if (trackedRuns.size() > MAX_TRACKED_RUNS) {
+            trackedRuns.pollFirstEntry();
+        }
+    }
+
+    void recordArcSize(long arcId, KeyRange range, long byteCount) {
+        long peakBytes = peakBytesByArcId.merge(arcId, byteCount, Math::max);
+        if (peakBytes - byteCount >= Math.max(NEGLIGIBLE_BYTES, peakBytes / MAX_BYTES_PER_DELETED_BYTE)) {
+            peakBytesByArcId.put(arcId, byteCount);
+            addDueRange(range);
+        }
+    }
+
+    /** Discards the earlier sizes of an arc that was removed or is being measured again, as after a split. */
+    void resetArcSize(long arcId) {
+        peakBytesByArcId.remove(arcId);
+    }
+
+    void addDueRange(KeyRange range) {
+        dueRanges.removeIf(range::encloses);
+        if (dueRanges.size() < MAX_DUE_RANGES && dueRanges.stream().noneMatch(other -> other.encloses(range))) {
+            dueRanges.add(range);
+        }
+    }
+
+    boolean hasDueRanges() {
+        return !dueRanges.isEmpty() || !dueRuns.isEmpty();
+    }
+
+    List<KeyRange> takeDueRanges() {
+        dueRuns.forEach((root, run) -> addDueRange(run.toRange(root.lane())));
+        dueRuns.clear();
+        List<KeyRange> ranges = List.copyOf(dueRanges);
+        dueRanges.clear();
+        return ranges;
+    }
+
+    private boolean isDense(int lane, Run run) {
+        return sizeEstimator.applyAsLong(run.toRange(lane))
+                <= MAX_BYTES_PER_DELETED_BYTE * run.byteCount() + NEGLIGIBLE_BYTES;
+    }
+}
