@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one mapping between coordinates and positions, used for routing and for storage.
@@ -47,14 +48,13 @@ public final class PositionCodec {
         List<String> segments = new ArrayList<>();
         for (int start = Position.HASH_BYTES; start < bytes.length; ) {
             int end = findSegmentEnd(bytes, start);
-            if (end < 0) {
+            String segment = end < 0 ? null : readSegment(bytes, start, end);
+            if (segment == null) {
                 throw new ArcstoreException(
                         ErrorCode.INVALID_COORDINATE,
                         "position " + position + " has a malformed segment at offset " + start);
             }
-            String text = new String(bytes, start + 1, end - start - 2, StandardCharsets.UTF_8);
-            int leadingZeroCount = bytes[end - 1] & 0xFF;
-            segments.add(leadingZeroCount == 0 ? text : "0".repeat(leadingZeroCount) + text);
+            segments.add(segment);
             start = end;
         }
         return new Coordinate(segments);
@@ -91,6 +91,16 @@ public final class PositionCodec {
 
     static long hashBytes(byte[] bytes, int start, int end) {
         return HASHER.hashBytesToLong(bytes, start, end - start);
+    }
+
+    /** Returns null unless the bytes from {@code start} to {@code end} are the canonical encoding of a segment. */
+    private static @Nullable String readSegment(byte[] bytes, int start, int end) {
+        String text = new String(bytes, start + 1, end - start - 2, StandardCharsets.UTF_8);
+        int leadingZeroCount = bytes[end - 1] & 0xFF;
+        String segment = leadingZeroCount == 0 ? text : "0".repeat(leadingZeroCount) + text;
+        ByteBuffer canonical = ByteBuffer.allocate(3 * segment.length() + 2);
+        writeSegment(segment, canonical);
+        return Arrays.equals(bytes, start, end, canonical.array(), 0, canonical.position()) ? segment : null;
     }
 
     private static void writeSegment(String segment, ByteBuffer buffer) {
