@@ -46,7 +46,9 @@ final class RocksOptions implements AutoCloseable {
         this.memoryBudgetBytes = memoryBudgetBytes;
         memtableBytes = Math.min(memoryBudgetBytes / 4, MAX_MEMTABLE_BYTES);
         int shardBits = Long.numberOfTrailingZeros(Long.highestOneBit(memoryBudgetBytes / MIN_CACHE_SHARD_BYTES));
-        blockCache = new LRUCache(memoryBudgetBytes, Math.min(shardBits, MAX_CACHE_SHARD_BITS), false, 0.5);
+        blockCache = Boolean.getBoolean("clockCache")
+                ? new org.rocksdb.HyperClockCache(memoryBudgetBytes, 0, -1, false)
+                : new LRUCache(memoryBudgetBytes, Math.min(shardBits, MAX_CACHE_SHARD_BITS), false, 0.5);
         nativeObjects.add(blockCache);
     }
 
@@ -92,6 +94,10 @@ final class RocksOptions implements AutoCloseable {
                 .setTableFormatConfig(table)
                 .useFixedLengthPrefixExtractor(RecordCodec.ROOT_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(0.01)
+                .setBottommostCompressionOptions(registerObject(new org.rocksdb.CompressionOptions())
+                        .setEnabled(true)
+                        .setLevel(Integer.getInteger("zstdLevel", 32767))
+                        .setMaxDictBytes(Integer.getInteger("dictionary", 0) << 10))
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setWriteBufferSize(memtableBytes)
@@ -102,6 +108,20 @@ final class RocksOptions implements AutoCloseable {
                 .setLevel0FileNumCompactionTrigger(Integer.getInteger("level0", 4))
                 .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
                 .setMaxBytesForLevelBase(Integer.getInteger("base", 4) * memtableBytes);
+    }
+
+    /** Sizes are read only by key, once per written document. */
+    ColumnFamilyOptions createSizeOptions() {
+        BlockBasedTableConfig table = createTableConfig()
+                .setBlockSize(4 << 10)
+                .setFilterPolicy(registerObject(new BloomFilter(FILTER_BITS_PER_KEY)))
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        return registerObject(new ColumnFamilyOptions())
+                .setTableFormatConfig(table)
+                .setMemtablePrefixBloomSizeRatio(0.005)
+                .setMemtableWholeKeyFiltering(true)
+                .setWriteBufferSize(memtableBytes)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION);
     }
 
     /** Metadata is rewritten often and read only at a start, so it has no filters and stays out of document files. */
