@@ -39,6 +39,7 @@ final class BatchTranslator {
     private final ReadOptions readOptions;
     private final UsageTable usage;
     private final SpaceReclaimer reclaimer;
+    private final EmptyIntervalTracker emptyIntervalTracker;
     private final WriteBatch target;
     private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
     private final List<DeleteInterval> rangeDeletions = new ArrayList<>();
@@ -56,11 +57,13 @@ final class BatchTranslator {
             ReadOptions readOptions,
             UsageTable usage,
             SpaceReclaimer reclaimer,
+            EmptyIntervalTracker emptyIntervalTracker,
             WriteBatch target) {
         this.database = database;
         this.readOptions = readOptions;
         this.usage = usage;
         this.reclaimer = reclaimer;
+        this.emptyIntervalTracker = emptyIntervalTracker;
         this.target = target;
     }
 
@@ -81,12 +84,15 @@ final class BatchTranslator {
         }
         for (Map.Entry<byte[], Change> entry : changes.entrySet()) {
             StoredDocument document = entry.getValue().document();
+            int lane = entry.getKey()[0];
             if (document == null) {
+                emptyIntervalTracker.recordDeletion(lane, entry.getValue().position());
                 target.delete(entry.getKey());
                 if (HAS_SIZE_INDEX) {
                     target.delete(database.sizes(), entry.getKey());
                 }
             } else {
+                emptyIntervalTracker.recordPut(lane, document.position());
                 target.put(entry.getKey(), RecordCodec.encodeDocument(document));
                 if (HAS_SIZE_INDEX) {
                     target.put(

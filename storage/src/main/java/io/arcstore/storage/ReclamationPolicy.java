@@ -1,6 +1,5 @@
 package io.arcstore.storage;
 
-import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,42 +31,26 @@ final class ReclamationPolicy {
     private final ToLongFunction<KeyRange> sizeEstimator;
 
     /** In order of the last deletion. */
-    private final SequencedMap<Root, Run> trackedRuns = new LinkedHashMap<>();
+    private final SequencedMap<RootKey, DeletionRun> trackedRuns = new LinkedHashMap<>();
 
     /** A due run grows until it is taken, so that its compaction includes the latest deletions. */
-    private final Map<Root, Run> dueRuns = new HashMap<>();
+    private final Map<RootKey, DeletionRun> dueRuns = new HashMap<>();
 
     private final Map<Long, Long> peakBytesByArcId = new HashMap<>();
     private final List<KeyRange> dueRanges = new ArrayList<>();
-
-    private record Root(int lane, long hash) {}
-
-    private record Run(Position first, Position last, int deletionCount, long byteCount) {
-        Run merge(Run other) {
-            return new Run(
-                    Position.min(first, other.first),
-                    Position.max(last, other.last),
-                    deletionCount + other.deletionCount,
-                    byteCount + other.byteCount);
-        }
-
-        KeyRange toRange(int lane) {
-            return new KeyRange(lane, new Interval(first, last.getSuccessor()));
-        }
-    }
 
     ReclamationPolicy(ToLongFunction<KeyRange> sizeEstimator) {
         this.sizeEstimator = sizeEstimator;
     }
 
     void recordPointDeletion(int lane, Position position, int byteCount) {
-        Root root = new Root(lane, position.getRootHash());
-        Run deletion = new Run(position, position, 1, byteCount);
+        RootKey root = new RootKey(lane, position.getRootHash());
+        DeletionRun deletion = new DeletionRun(position, byteCount);
         if (dueRuns.computeIfPresent(root, (_, run) -> run.merge(deletion)) != null) {
             return;
         }
-        Run previous = trackedRuns.remove(root);
-        Run run = previous == null ? deletion : previous.merge(deletion);
+        DeletionRun previous = trackedRuns.remove(root);
+        DeletionRun run = previous == null ? deletion : previous.merge(deletion);
         if (run.deletionCount() % MIN_RUN_DELETIONS == 0 && isDense(lane, run)) {
             dueRuns.put(root, run);
             return;
@@ -110,7 +93,7 @@ final class ReclamationPolicy {
         return ranges;
     }
 
-    private boolean isDense(int lane, Run run) {
+    private boolean isDense(int lane, DeletionRun run) {
         return sizeEstimator.applyAsLong(run.toRange(lane))
                 <= MAX_BYTES_PER_DELETED_BYTE * run.byteCount() + NEGLIGIBLE_BYTES;
     }

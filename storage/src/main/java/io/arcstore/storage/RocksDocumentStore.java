@@ -39,6 +39,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private final CallbackDispatcher dispatcher;
     private final UsageTable usage;
     private final SpaceReclaimer reclaimer;
+    private final EmptyIntervalTracker emptyIntervalTracker = new EmptyIntervalTracker();
     private final WorkerPool writer;
     private final WorkerPool readers;
     private final WorkerPool bulkReader;
@@ -184,15 +185,26 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
 
     private void applyBatch(List<StoreOperation> operations) throws RocksDBException {
         SharedSnapshot previous = latestSnapshot;
-        new BatchTranslator(database, previous.getReadOptions(), usage, reclaimer, writeBatch)
+        new BatchTranslator(database, previous.getReadOptions(), usage, reclaimer, emptyIntervalTracker, writeBatch)
                 .translateBatch(operations);
         database.writeBatch(writeBatch);
         writeBatch.clear();
-        latestSnapshot = new SharedSnapshot(database.rocks(), true);
+        latestSnapshot = captureLatestState();
         previous.release();
         usage.forEachChange(reclaimer::recordUsage);
         usage.publishChanges(this::startMeasurement);
         reclaimer.startReclamation();
+    }
+
+    private SharedSnapshot captureLatestState() {
+        SharedSnapshot snapshot = new SharedSnapshot(database.rocks(), true);
+        // The probes skip the intervals that are already known, so they visit only the new tombstones.
+        snapshot.setEmptyIntervals(emptyIntervalTracker.getEmptyIntervals());
+        try (RocksView view = new RocksView(snapshot, null)) {
+            emptyIntervalTracker.probeRuns(view);
+        }
+        snapshot.setEmptyIntervals(emptyIntervalTracker.getEmptyIntervals());
+        return snapshot;
     }
 
     /** Publishes the stored counters first, because a finished measurement passes the table to the writer thread. */
@@ -228,7 +240,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         long byteCount = 0;
         Position next;
         try (RocksView view = new RocksView(snapshot, null)) {
-            RocksCursor cursor = view.openCursor(counter.lane(), remaining, false);
+            RocksCursor cursor = view.openRocksCursor(counter.lane(), remaining, false);
             while ((next = cursor.advance()) != null && documentCount < MEASUREMENT_STEP_DOCUMENTS) {
                 documentCount++;
                 byteCount += cursor.getByteCount();

@@ -3,9 +3,11 @@ package io.arcstore.storage;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.node.port.DocumentCursor;
 import io.arcstore.node.port.StoreView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -17,10 +19,12 @@ final class RocksView implements StoreView, AutoCloseable {
     private final RocksDB rocks;
     private final ReadOptions readOptions;
     private final @Nullable Consumer<KeyRange> tombstoneListener;
+    private final Map<RootKey, List<Interval>> emptyIntervalsByRoot;
     private final List<RocksCursor> cursors = new ArrayList<>();
 
     RocksView(SharedSnapshot snapshot, @Nullable Consumer<KeyRange> tombstoneListener) {
         this.tombstoneListener = tombstoneListener;
+        emptyIntervalsByRoot = snapshot.getEmptyIntervals();
         rocks = snapshot.getRocks();
         readOptions = snapshot.getReadOptions();
     }
@@ -36,7 +40,16 @@ final class RocksView implements StoreView, AutoCloseable {
     }
 
     @Override
-    public RocksCursor openCursor(int lane, Interval interval, boolean isDescending) {
+    public DocumentCursor openCursor(int lane, Interval interval, boolean isDescending) {
+        List<Interval> emptyIntervals =
+                emptyIntervalsByRoot.get(new RootKey(lane, interval.start().getRootHash()));
+        return emptyIntervals == null
+                ? openRocksCursor(lane, interval, isDescending)
+                : new ConcatenatedCursor(
+                        interval, emptyIntervals, isDescending, part -> openRocksCursor(lane, part, isDescending));
+    }
+
+    RocksCursor openRocksCursor(int lane, Interval interval, boolean isDescending) {
         RocksCursor cursor =
                 new RocksCursor(rocks, readOptions, new KeyRange(lane, interval), isDescending, tombstoneListener);
         cursors.add(cursor);

@@ -1,5 +1,8 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.Interval;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -11,6 +14,7 @@ final class SharedSnapshot {
     private final Snapshot snapshot;
     private final ReadOptions readOptions;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private Map<RootKey, List<Interval>> emptyIntervals = Map.of();
 
     /** Takes a snapshot with one reference. */
     SharedSnapshot(RocksDB rocks, boolean isCacheFilled) {
@@ -26,6 +30,15 @@ final class SharedSnapshot {
     /** Returns the options that read this snapshot. Nobody modifies them. */
     ReadOptions getReadOptions() {
         return readOptions;
+    }
+
+    Map<RootKey, List<Interval>> getEmptyIntervals() {
+        return emptyIntervals;
+    }
+
+    /** Declares intervals that hold no document in this snapshot, which must not be shared yet. */
+    void setEmptyIntervals(Map<RootKey, List<Interval>> intervals) {
+        emptyIntervals = intervals;
     }
 
     /** Adds a reference, unless the last one has been released. */

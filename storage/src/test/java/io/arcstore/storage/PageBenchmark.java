@@ -26,7 +26,7 @@ import java.util.Random;
  */
 final class PageBenchmark {
     private static final int WRITES_PER_SHOPPER = 20;
-    private static final int MEASURED_ROUND_COUNT = 7;
+    private static final int MEASURED_ROUND_COUNT = 4;
     private static final int COLD_WRITE_COUNT = 10_000;
     private static final int PAGES_PER_READ_TASK = 500;
     private static final boolean IS_NEWEST_FIRST = Boolean.getBoolean("newestFirst");
@@ -69,19 +69,18 @@ final class PageBenchmark {
             store.putDocument(encodeChild(shopper, "profile"));
             store.putDocument(encodeChild(shopper, "billing"));
         }
+        double writeCount = (double) WRITES_PER_SHOPPER * orderCounts.length;
         ProcessCounters counters = new ProcessCounters();
         for (int round = 2; round < WRITES_PER_SHOPPER; round++) {
             addWrites(orderCounts.length);
+            results.put("writer_us", counters.sumCpuNanos("arcstore-store") / 1e3 / writeCount);
             if (round >= WRITES_PER_SHOPPER - MEASURED_ROUND_COUNT) {
                 store.awaitCompactions();
                 measureRound();
             }
         }
-        double writeCount = (double) WRITES_PER_SHOPPER * orderCounts.length;
-        results.put("writer_us", counters.sumCpuNanos("arcstore-store") / 1e3 / writeCount);
         results.put("flush_us", counters.sumCpuNanos("rocksdb:high") / 1e3 / writeCount);
         results.put("compaction_us", counters.sumCpuNanos("rocksdb:low") / 1e3 / writeCount);
-        results.put("written_mb", ProcessCounters.readField("/proc/self/io", "wchar") / 1e6);
         store.evictPageCache();
         long startNanos = System.nanoTime();
         addWrites(COLD_WRITE_COUNT);

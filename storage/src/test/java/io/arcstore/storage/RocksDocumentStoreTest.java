@@ -27,7 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.PerfContext;
 import org.rocksdb.PerfLevel;
 import org.rocksdb.RocksDB;
@@ -133,19 +133,25 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
     }
 
     @ParameterizedTest
-    @CsvSource({"100000, false", "100000, true", "1000, false", "1000, true"})
-    void scanStopsSkippingTombstonesOfAdjacentDeletions(int deletedCount, boolean isDescending) {
-        writeBatch(List.of(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO)));
-        writeBatch(createPuts(0, 0, deletedCount + 2));
-        for (int firstChild = 1; firstChild <= deletedCount; firstChild += 500) {
-            writeBatch(IntStream.range(firstChild, firstChild + 500)
-                    .<StoreOperation>mapToObj(child -> new DeleteDocument(ARC_ID, 0, encodeChild(0, child)))
-                    .toList());
-        }
+    @ValueSource(booleans = {false, true})
+    void scanSeeksPastAdjacentDeletionsAtOnceAndFindsALaterPutAmongThem(boolean isDescending) {
+        writeAndDeleteInnerChildren(50_000, isDescending);
 
+        assertThat(countSkippedTombstones(isDescending)).isLessThan(EmptyIntervalTracker.DELETIONS_PER_PROBE);
+
+        writeBatch(List.of(createPut(0, 777, 777)));
         assertThat(scanVersions(store, 0, Interval.ofSubtree(encodeRoot(0)), isDescending))
-                .containsExactlyInAnyOrder(0L, deletedCount + 1L);
-        runUntil(() -> countSkippedTombstones(isDescending) <= RocksCursor.MAX_UNREPORTED_TOMBSTONES);
+                .containsExactlyInAnyOrder(0L, 777L, 50_001L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tombstonesThatAScanMeetsAreCompacted(boolean isDescending) {
+        writeAndDeleteInnerChildren(1000, isDescending);
+        writeBatch(List.of(createPut(0, 500, 500)));
+
+        assertThat(countSkippedTombstones(isDescending)).isGreaterThan(RocksCursor.MAX_UNREPORTED_TOMBSTONES);
+        runUntil(() -> countSkippedTombstones(isDescending) == 0);
     }
 
     @Test
@@ -169,6 +175,18 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
         assertThat(loop.awaitFatalError()).isInstanceOf(CorruptDataException.class);
         loop.runQueuedCallbacks();
         assertThat(results).isEmpty();
+    }
+
+    /** Leaves the children 0 and {@code deletedCount + 1}. */
+    private void writeAndDeleteInnerChildren(int deletedCount, boolean isDescending) {
+        writeBatch(List.of(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO)));
+        writeBatch(createPuts(0, 0, deletedCount + 2));
+        for (int firstIndex = 0; firstIndex < deletedCount; firstIndex += 500) {
+            writeBatch(IntStream.range(firstIndex, firstIndex + 500)
+                    .map(index -> isDescending ? deletedCount - index : 1 + index)
+                    .<StoreOperation>mapToObj(child -> new DeleteDocument(ARC_ID, 0, encodeChild(0, child)))
+                    .toList());
+        }
     }
 
     private void writeTwentyRoots() {

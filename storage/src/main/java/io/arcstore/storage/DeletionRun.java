@@ -1,0 +1,23 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+
+/** A summary of point deletions in one root. Documents may remain between {@code first} and {@code last}. */
+record DeletionRun(Position first, Position last, long deletionCount, long byteCount) {
+    DeletionRun(Position position, int byteCount) {
+        this(position, position, 1, byteCount);
+    }
+
+    DeletionRun merge(DeletionRun other) {
+        return new DeletionRun(
+                Position.min(first, other.first),
+                Position.max(last, other.last),
+                deletionCount + other.deletionCount,
+                byteCount + other.byteCount);
+    }
+
+    KeyRange toRange(int lane) {
+        return new KeyRange(lane, new Interval(first, last.getSuccessor()));
+    }
+}
