@@ -31,7 +31,6 @@ final class BatchTranslator {
     /** An interval with more documents than this is deleted by a range tombstone. */
     static final int MAX_POINT_DELETES_PER_INTERVAL = 1024;
 
-    private static final boolean HAS_SIZE_INDEX = Boolean.getBoolean("sizeIndex");
     private static final int ABSENT = -1;
     private static final byte[] NO_BYTES = {};
 
@@ -88,20 +87,9 @@ final class BatchTranslator {
             if (document == null) {
                 emptyIntervalTracker.recordDeletion(lane, entry.getValue().position());
                 target.delete(entry.getKey());
-                if (HAS_SIZE_INDEX) {
-                    target.delete(database.sizes(), entry.getKey());
-                }
             } else {
                 emptyIntervalTracker.recordPut(lane, document.position());
                 target.put(entry.getKey(), RecordCodec.encodeDocument(document));
-                if (HAS_SIZE_INDEX) {
-                    target.put(
-                            database.sizes(),
-                            entry.getKey(),
-                            java.nio.ByteBuffer.allocate(4)
-                                    .putInt(document.getByteCount())
-                                    .array());
-                }
             }
         }
         usage.writeChanges(target);
@@ -128,12 +116,6 @@ final class BatchTranslator {
 
     /** Returns the size of a document that is not in {@link #changes}. Filters answer for most new documents. */
     private int readByteCount(int lane, Position position, byte[] key) throws RocksDBException {
-        if (HAS_SIZE_INDEX) {
-            byte[] size = new byte[4];
-            return isRangeDeleted(lane, position) || database.rocks().get(database.sizes(), key, size) < 0
-                    ? ABSENT
-                    : java.nio.ByteBuffer.wrap(size).getInt();
-        }
         int valueLength =
                 isRangeDeleted(lane, position) ? ABSENT : database.rocks().get(readOptions, key, NO_BYTES);
         return valueLength < 0 ? ABSENT : RecordCodec.getByteCount(position, valueLength);
@@ -162,7 +144,6 @@ final class BatchTranslator {
         if (byteCounts.size() > MAX_POINT_DELETES_PER_INTERVAL) {
             enclosedChanges.clear();
             target.deleteRange(startKey, endKey);
-            target.deleteRange(database.sizes(), startKey, endKey);
             rangeDeletions.add(deletion);
             usage.recordRangeDeletion(deletion.arcId(), lane, interval);
             reclaimer.recordRangeDeletion(range);

@@ -23,7 +23,6 @@ final class RocksCursor implements DocumentCursor {
     /** Receives every key, and each value that fits, which saves two allocations per document. */
     private static final ThreadLocal<byte[]> BUFFER = ThreadLocal.withInitial(() -> new byte[16 << 10]);
 
-    private static final int READAHEAD_BYTES = Integer.getInteger("readahead", 0) << 10;
     private final int lane;
     private final Interval interval;
     private final boolean isDescending;
@@ -57,7 +56,6 @@ final class RocksCursor implements DocumentCursor {
                 .setIterateLowerBound(lowerBound)
                 .setIterateUpperBound(upperBound)
                 .setMaxSkippableInternalKeys(tombstoneListener == null ? 0 : MAX_UNREPORTED_TOMBSTONES)
-                .setReadaheadSize(READAHEAD_BYTES)
                 .setTotalOrderSeek(!isInsideOneRoot);
         iterator = rocks.newIterator(readOptions);
         pendingBoundary = isDescending ? interval.end() : interval.start();

@@ -29,7 +29,6 @@ record RocksDatabase(
         RocksDB rocks,
         ColumnFamilyHandle documents,
         ColumnFamilyHandle metadata,
-        ColumnFamilyHandle sizes,
         WriteOptions writeOptions,
         RocksOptions options)
         implements AutoCloseable {
@@ -48,11 +47,9 @@ record RocksDatabase(
                     directory.toString(),
                     List.of(
                             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.createDocumentOptions()),
-                            new ColumnFamilyDescriptor("metadata".getBytes(UTF_8), options.createMetadataOptions()),
-                            new ColumnFamilyDescriptor("sizes".getBytes(UTF_8), options.createSizeOptions())),
+                            new ColumnFamilyDescriptor("metadata".getBytes(UTF_8), options.createMetadataOptions())),
                     handles);
-            return new RocksDatabase(
-                    rocks, handles.get(0), handles.get(1), handles.get(2), options.createWriteOptions(), options);
+            return new RocksDatabase(rocks, handles.get(0), handles.get(1), options.createWriteOptions(), options);
         } catch (RocksDBException exception) {
             options.close();
             throw translateException(exception);
@@ -88,8 +85,7 @@ record RocksDatabase(
     void flushMemtables(boolean isBlocking) throws RocksDBException {
         try (FlushOptions flushOptions = new FlushOptions()) {
             rocks.flush(
-                    flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true),
-                    List.of(documents, metadata, sizes));
+                    flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true), List.of(documents, metadata));
         }
     }
 

@@ -26,7 +26,7 @@ final class RocksOptions implements AutoCloseable {
     private static final long MAX_MEMTABLE_BYTES = 128 << 20;
     private static final long MIN_CACHE_SHARD_BYTES = 16 << 20;
     private static final int MAX_CACHE_SHARD_BITS = 5;
-    private static final int BLOCK_BYTES = Integer.getInteger("block", 16) << 10;
+    private static final int BLOCK_BYTES = 16 << 10;
     private static final int FILTER_BITS_PER_KEY = 10;
     /** Every read examines the range tombstones of the memtable. */
     private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 64;
@@ -46,9 +46,7 @@ final class RocksOptions implements AutoCloseable {
         this.memoryBudgetBytes = memoryBudgetBytes;
         memtableBytes = Math.min(memoryBudgetBytes / 4, MAX_MEMTABLE_BYTES);
         int shardBits = Long.numberOfTrailingZeros(Long.highestOneBit(memoryBudgetBytes / MIN_CACHE_SHARD_BYTES));
-        blockCache = Boolean.getBoolean("clockCache")
-                ? new org.rocksdb.HyperClockCache(memoryBudgetBytes, 0, -1, false)
-                : new LRUCache(memoryBudgetBytes, Math.min(shardBits, MAX_CACHE_SHARD_BITS), false, 0.5);
+        blockCache = new LRUCache(memoryBudgetBytes, Math.min(shardBits, MAX_CACHE_SHARD_BITS), false, 0.5);
         nativeObjects.add(blockCache);
     }
 
@@ -57,8 +55,6 @@ final class RocksOptions implements AutoCloseable {
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)
                 .setAtomicFlush(true)
-                .setUseDirectReads(Boolean.getBoolean("directReads"))
-                .setAllowMmapReads(Boolean.getBoolean("mmap"))
                 .setAvoidFlushDuringShutdown(true)
                 .setWriteBufferManager(registerObject(new WriteBufferManager(3 * memtableBytes, blockCache)))
                 .setAllowConcurrentMemtableWrite(false)
@@ -79,11 +75,10 @@ final class RocksOptions implements AutoCloseable {
 
     ColumnFamilyOptions createDocumentOptions() {
         BlockBasedTableConfig table = createTableConfig()
-                .setFilterPolicy(
-                        Boolean.getBoolean("noFilter") ? null : registerObject(new BloomFilter(FILTER_BITS_PER_KEY)))
-                .setWholeKeyFiltering(!Boolean.getBoolean("prefixFilterOnly"))
+                .setFilterPolicy(registerObject(new BloomFilter(FILTER_BITS_PER_KEY)))
+                .setWholeKeyFiltering(true)
                 // A reverse step decodes from the previous restart point, and keys are small beside documents.
-                .setBlockRestartInterval(Integer.getInteger("restart", 4))
+                .setBlockRestartInterval(4)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         // Only Options, not ColumnFamilyOptions, has a setter for the collector.
         Options collectorOptions = registerObject(new Options());
@@ -94,34 +89,12 @@ final class RocksOptions implements AutoCloseable {
                 .setTableFormatConfig(table)
                 .useFixedLengthPrefixExtractor(RecordCodec.ROOT_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(0.01)
-                .setBottommostCompressionOptions(registerObject(new org.rocksdb.CompressionOptions())
-                        .setEnabled(true)
-                        .setLevel(Integer.getInteger("zstdLevel", 32767))
-                        .setMaxDictBytes(Integer.getInteger("dictionary", 0) << 10))
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setWriteBufferSize(memtableBytes)
-                .setCompressionType(CompressionType.valueOf(System.getProperty("upper", "LZ4") + "_COMPRESSION"))
-                .setBottommostCompressionType(
-                        CompressionType.valueOf(System.getProperty("bottom", "LZ4") + "_COMPRESSION"))
-                .setCompactionStyle(org.rocksdb.CompactionStyle.valueOf(System.getProperty("style", "LEVEL")))
-                .setLevel0FileNumCompactionTrigger(Integer.getInteger("level0", 4))
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
-                .setMaxBytesForLevelBase(Integer.getInteger("base", 4) * memtableBytes);
-    }
-
-    /** Sizes are read only by key, once per written document. */
-    ColumnFamilyOptions createSizeOptions() {
-        BlockBasedTableConfig table = createTableConfig()
-                .setBlockSize(4 << 10)
-                .setFilterPolicy(registerObject(new BloomFilter(FILTER_BITS_PER_KEY)))
-                .setPinL0FilterAndIndexBlocksInCache(true);
-        return registerObject(new ColumnFamilyOptions())
-                .setTableFormatConfig(table)
-                .setMemtablePrefixBloomSizeRatio(0.005)
-                .setMemtableWholeKeyFiltering(true)
-                .setWriteBufferSize(memtableBytes)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION);
+                .setMaxBytesForLevelBase(4 * memtableBytes);
     }
 
     /** Metadata is rewritten often and read only at a start, so it has no filters and stays out of document files. */

@@ -66,12 +66,7 @@ final class SegmentFiles {
     }
 
     static FileChannel openChannel(Path file) throws IOException {
-        var options = new java.util.HashSet<java.nio.file.OpenOption>(
-                List.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE));
-        if (Boolean.getBoolean("directLog")) {
-            options.add(com.sun.nio.file.ExtendedOpenOption.DIRECT);
-        }
-        return FileChannel.open(file, options);
+        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     long getLastSequence() {

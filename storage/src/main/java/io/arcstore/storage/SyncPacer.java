@@ -5,7 +5,7 @@ package io.arcstore.storage;
  * groups: the interval is proportional to the recent record rate, up to a limit. An idle log syncs at once.
  */
 final class SyncPacer {
-    static final long MAX_INTERVAL_NANOS = Long.getLong("syncMicros", 2000) * 1000;
+    static final long MAX_INTERVAL_NANOS = 2_000_000;
 
     private static final double RECORDS_PER_SECOND_AT_MAX_INTERVAL = 2000;
     private static final double RATE_TIME_CONSTANT_NANOS = 20e6;

@@ -29,7 +29,7 @@ final class BenchmarkStore implements AutoCloseable {
     static final long ARC_ID = 1;
 
     private static final int BATCH_OPERATIONS = 1000;
-    private static final long MEMORY_BUDGET_BYTES = Long.getLong("budget", 256) << 20;
+    private static final long MEMORY_BUDGET_BYTES = Long.getLong("memoryBudgetMebibytes", 256) << 20;
 
     private final Path directory;
     private final List<byte[]> sampleDocuments;
@@ -45,9 +45,8 @@ final class BenchmarkStore implements AutoCloseable {
                 .toList();
         store = RocksDocumentStore.open(
                 directory, true, MEMORY_BUDGET_BYTES, Runnable::run, Throwable::printStackTrace);
-        if (!Boolean.getBoolean("untracked")) {
-            addOperation(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO));
-        }
+
+        addOperation(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO));
     }
 
     static Position encodePath(String path) {

@@ -22,9 +22,7 @@ final class LogBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         Path directory = Path.of(arguments[0]);
-        try (var log = Boolean.getBoolean("rocksLog")
-                ? new RocksLogStore(directory, new CallbackDispatcher(Runnable::run, Throwable::printStackTrace))
-                : SegmentLogStore.open(directory, Runnable::run, Throwable::printStackTrace)) {
+        try (var log = SegmentLogStore.open(directory, Runnable::run, Throwable::printStackTrace)) {
             log.replay(_ -> {});
             measureAppends(log, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
         }
@@ -39,7 +37,7 @@ final class LogBenchmark {
         int warmUpCount = latencyNanos.length / 3;
         CountDownLatch pendingAppends = new CountDownLatch(latencyNanos.length);
         ProcessCounters counters = new ProcessCounters();
-        long warmUpCpuNanos = sumLogCpuNanos(counters);
+        long warmUpCpuNanos = counters.sumCpuNanos("arcstore");
         long startNanos = System.nanoTime();
         for (int index = 0; index < latencyNanos.length; index++) {
             int appendIndex = index;
@@ -53,19 +51,15 @@ final class LogBenchmark {
                 log.deleteBefore(log.createMarker());
             }
             if (index == warmUpCount) {
-                warmUpCpuNanos = sumLogCpuNanos(counters);
+                warmUpCpuNanos = counters.sumCpuNanos("arcstore");
             }
         }
         pendingAppends.await();
         long[] sorted = Arrays.stream(latencyNanos).skip(warmUpCount).sorted().toArray();
         System.out.printf(
                 "cpu_us_per_record=%.2f p50_ms=%.2f p99_ms=%.2f%n",
-                (sumLogCpuNanos(counters) - warmUpCpuNanos) / 1e3 / sorted.length / records.size(),
+                (counters.sumCpuNanos("arcstore") - warmUpCpuNanos) / 1e3 / sorted.length / records.size(),
                 sorted[sorted.length / 2] / 1e6,
                 sorted[sorted.length * 99 / 100] / 1e6);
-    }
-
-    private static long sumLogCpuNanos(ProcessCounters counters) throws Exception {
-        return counters.sumCpuNanos("arcstore") + counters.sumCpuNanos("rocksdb");
     }
 }

@@ -29,7 +29,6 @@ final class PageBenchmark {
     private static final int MEASURED_ROUND_COUNT = 4;
     private static final int COLD_WRITE_COUNT = 10_000;
     private static final int PAGES_PER_READ_TASK = 500;
-    private static final boolean IS_NEWEST_FIRST = Boolean.getBoolean("newestFirst");
 
     private final BenchmarkStore store;
     private final int[] orderCounts;
@@ -167,13 +166,13 @@ final class PageBenchmark {
     private static List<Scan> createPageScans(int shopper) {
         Interval orders = Interval.ofDescendants(encodeChild(shopper, "orders"));
         return List.of(
-                new Scan(orders, !IS_NEWEST_FIRST, 10, Limits.MAX_COORDINATE_SEGMENTS),
+                new Scan(orders, true, 10, Limits.MAX_COORDINATE_SEGMENTS),
                 Scan.ofDocument(encodeChild(shopper, "profile")),
                 Scan.ofDocument(encodeChild(shopper, "billing")));
     }
 
     private static Position encodeOrder(int shopper, int order) {
-        return encodeChild(shopper, "orders/" + (IS_NEWEST_FIRST ? 99 - order : order));
+        return encodeChild(shopper, "orders/" + order);
     }
 
     private static Position encodeChild(int shopper, String relativePath) {
