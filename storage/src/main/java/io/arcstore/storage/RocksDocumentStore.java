@@ -218,6 +218,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private void commitImport(long arcId, Usage importedUsage, WorkerPool.Task ingestion) {
         writer.submitTask(() -> {
             ingestion.run();
+            emptyIntervalTracker.clear();
             usage.recordImport(arcId, importedUsage);
             applyBatch(List.of());
         });
