@@ -4,6 +4,7 @@ import io.arcstore.bench.BenchCommand;
 import io.arcstore.cli.admin.DrainCommand;
 import io.arcstore.cli.admin.ResumeCommand;
 import io.arcstore.cli.cluster.ClusterCommand;
+import io.arcstore.cli.cluster.DemoCommand;
 import io.arcstore.cli.cluster.NodeCommand;
 import io.arcstore.cli.data.DeleteCommand;
 import io.arcstore.cli.data.ExportCommand;
@@ -42,6 +43,7 @@ public final class Main {
             ReadCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             DrainCommand.class,

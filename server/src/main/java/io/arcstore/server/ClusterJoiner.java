@@ -123,7 +123,7 @@ final class ClusterJoiner implements AutoCloseable {
             });
             return !isSuspended();
         } catch (ArcstoreException failure) {
-            switch (failure.getCode()) {
+            return switch (failure.getCode()) {
                 case INVALID_REQUEST, UNAUTHENTICATED, FORBIDDEN ->
                     throw new ArcstoreException(
                             failure.getCode(), "cannot join through " + seed + ": " + failure.getMessage());
@@ -134,9 +134,9 @@ final class ClusterJoiner implements AutoCloseable {
                                 seed,
                                 failure.getMessage());
                     }
-                    return stored != null && attemptCount >= seeds.size();
+                    yield stored != null && attemptCount >= seeds.size();
                 }
-            }
+            };
         }
     }
 

@@ -16,11 +16,17 @@ import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One start of a node: it connects a {@link Node} to its stores, its sockets and its event loop. */
 final class NodeServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+    private static final long REMOVAL_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final NodeConfiguration configuration;
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final NodeLoop loop = new NodeLoop(termination::completeExceptionally);
@@ -51,6 +57,7 @@ final class NodeServer implements AutoCloseable {
         CompletableFuture.anyOf(termination, recovery).join();
         network.listen(configuration.listenAddress());
         loop.execute(() -> joiner.start(getNode()));
+        loop.execute(this::stopIfRemoved);
     }
 
     /** Hands over the leaderships, which ends {@link #awaitTermination}. Any thread may call it. */
@@ -78,6 +85,21 @@ final class NodeServer implements AutoCloseable {
             joiner.checkIdentity(topology);
         }
         return node;
+    }
+
+    private void stopIfRemoved() {
+        Topology topology = getNode().getTopology();
+        if (topology != null
+                && topology.getCluster()
+                        .removedNodeIds()
+                        .contains(configuration.member().id())) {
+            LOGGER.info(
+                    "This node was removed from the cluster and stops. Delete {} to free its space.",
+                    configuration.dataDirectory());
+            requestStop();
+        } else {
+            loop.schedule(REMOVAL_CHECK_NANOS, this::stopIfRemoved);
+        }
     }
 
     private Node getNode() {

@@ -1,5 +1,6 @@
 package io.arcstore.cli.cluster;
 
+import io.arcstore.cli.admin.PlanPrinter;
 import io.arcstore.client.options.ClusterFile;
 import java.io.IOException;
 import java.util.List;
@@ -27,14 +28,21 @@ final class ClusterAddCommand extends LocalClusterCommand {
             description = "The weight of each new node. Default: ${DEFAULT-VALUE}.")
     private double weight = 1;
 
+    @Option(names = "--dry-run", description = "Print the plan and its bytes; start and change nothing.")
+    private boolean isDryRun;
+
     @Override
     public Integer call() throws IOException {
-        requireRange("--nodes", nodeCount, 1, MAX_NODE_COUNT);
+        requireRange(command, "--nodes", nodeCount, 1, MAX_NODE_COUNT);
+        if (isDryRun) {
+            PlanPrinter.printPreview(new LocalCluster(directory).previewAddition(nodeCount, zone, weight), output);
+            return ExitCode.OK;
+        }
         List<ClusterFile.Node> nodes = new LocalCluster(directory).addNodes(nodeCount, zone, weight);
         printNodes(
                 ClusterFile.load(directory),
                 nodes,
-                "Data is moving to the new nodes; 'arcstore status' shows the backlog.");
+                "Data is moving to the new nodes; 'arcstore cluster wait' returns when it has.");
         return ExitCode.OK;
     }
 }

@@ -43,9 +43,9 @@ final class ClusterStartCommand extends LocalClusterCommand {
     @Override
     public Integer call() throws IOException {
         int count = Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT);
-        requireRange("--nodes", count, 1, MAX_NODE_COUNT);
-        requireRange("--zones", zoneCount, 1, MAX_NODE_COUNT);
-        requireRange("--base-port", basePort, 1, 65_535 - count);
+        requireRange(command, "--nodes", count, 1, MAX_NODE_COUNT);
+        requireRange(command, "--zones", zoneCount, 1, MAX_NODE_COUNT);
+        requireRange(command, "--base-port", basePort, 1, MAX_PORT - count);
         LocalCluster cluster = new LocalCluster(directory);
         ClusterFile file = ClusterFile.exists(directory)
                 ? cluster.restartCluster(creation, memory)

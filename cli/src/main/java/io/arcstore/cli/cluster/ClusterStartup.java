@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -38,6 +39,7 @@ import java.util.stream.Collectors;
 /** Creates a cluster on running nodes, and waits until they serve. */
 final class ClusterStartup implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    private static final long STRAGGLER_TIMEOUT_MILLIS = 200;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
     private static final Duration REDUNDANCY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -135,9 +137,22 @@ final class ClusterStartup implements AutoCloseable {
         });
     }
 
-    /** Returns the newest topology that one of {@code addresses} supplies at once. */
+    /** Returns the newest topology of {@code addresses}. After the first one, it waits only briefly for the others. */
     Optional<Topology> findTopology(List<String> addresses) {
-        return callNodes(addresses, new Request.GetTopology(0), Duration.ofSeconds(1)).values().stream()
+        List<CompletableFuture<Response>> calls = addresses.stream()
+                .map(address -> client.callNodeAsync(address, new Request.GetTopology(0), STATUS_TIMEOUT))
+                .toList();
+        for (CompletableFuture<Response> call : calls) {
+            var _ = call.thenAccept(response -> {
+                if (response instanceof Response.TopologyResult) {
+                    calls.forEach(other -> {
+                        var _ = other.completeOnTimeout(response, STRAGGLER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                    });
+                }
+            });
+        }
+        return calls.stream()
+                .map(CompletableFuture::join)
                 .filter(Response.TopologyResult.class::isInstance)
                 .map(response -> ((Response.TopologyResult) response).delta())
                 .max(Comparator.comparingLong(TopologyDelta::epoch))

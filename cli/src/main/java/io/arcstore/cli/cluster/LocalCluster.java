@@ -38,6 +38,15 @@ final class LocalCluster {
         processes = new LocalProcesses(directory);
     }
 
+    void setJavaOptions(String options) {
+        processes.setJavaOptions(options);
+    }
+
+    /** Stops the processes that this object has launched. Any thread may call it. */
+    void stopLaunchedProcesses() {
+        processes.stopLaunched();
+    }
+
     ClusterFile createCluster(
             int nodeCount, int basePort, int zoneCount, CreationOptions creation, @Nullable String memory)
             throws IOException {

@@ -15,6 +15,7 @@ import picocli.CommandLine.Spec;
 /** A command that manages the processes of a local cluster. */
 abstract class LocalClusterCommand implements Callable<Integer> {
     static final int MAX_NODE_COUNT = 1000;
+    static final int MAX_PORT = 65_535;
 
     @Mixin
     final OutputOptions output = new OutputOptions();
@@ -27,9 +28,9 @@ abstract class LocalClusterCommand implements Callable<Integer> {
 
     @Spec
     @SuppressWarnings("NullAway.Init")
-    private CommandSpec command;
+    CommandSpec command;
 
-    final void requireRange(String option, int value, int minimum, int maximum) {
+    static void requireRange(CommandSpec command, String option, int value, int minimum, int maximum) {
         if (value < minimum || value > maximum) {
             throw new ParameterException(
                     command.commandLine(), option + " is " + value + "; expected " + minimum + " to " + maximum);

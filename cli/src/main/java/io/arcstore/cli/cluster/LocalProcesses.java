@@ -7,31 +7,33 @@ import io.arcstore.model.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds, launches and stops the processes of a local cluster. They outlive the command that launched them. */
 final class LocalProcesses {
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
     private static final int SEED_COUNT = 8;
     private static final String ERROR_PREFIX = "arcstore: ";
 
     private final ClusterDirectory directory;
     private final Map<String, Process> launched = new LinkedHashMap<>();
+    private String javaOptions = "";
+    private boolean isStopped;
 
     LocalProcesses(ClusterDirectory directory) {
         this.directory = directory;
+    }
+
+    void setJavaOptions(String options) {
+        javaOptions = options;
     }
 
     /** Launches the selected nodes that are not running, and returns {@code file} with their process ids. */
@@ -44,14 +46,12 @@ final class LocalProcesses {
         List<String> seeds =
                 file.seeds().stream().limit(hasSeeds ? SEED_COUNT : 0).toList();
         // A JVM sizes its compiler and collector thread pools as if it had the machine to itself.
-        String javaOptions =
-                file.nodes().size() > Runtime.getRuntime().availableProcessors() ? "-XX:ActiveProcessorCount=2" : "";
+        if (file.nodes().size() > Runtime.getRuntime().availableProcessors()) {
+            javaOptions += " -XX:ActiveProcessorCount=2";
+        }
         List<ClusterFile.Node> nodes = new ArrayList<>();
         for (ClusterFile.Node node : file.nodes()) {
-            nodes.add(
-                    isSelected.test(node) && findNode(node).isEmpty()
-                            ? launchNode(node, memory, seeds, javaOptions)
-                            : node);
+            nodes.add(isSelected.test(node) && findNode(node).isEmpty() ? launchNode(node, memory, seeds) : node);
         }
         return file.withNodes(nodes);
     }
@@ -64,13 +64,12 @@ final class LocalProcesses {
         String port = String.valueOf(URI.create(file.gateway()).getPort());
         long pid = launchProcess(
                 "gateway",
-                "",
                 List.of("gateway", "run", "--directory", directory.getPath().toString(), "--port", port));
         return new ClusterFile(file.gateway(), pid, file.token(), file.seeds(), file.nodes());
     }
 
     Optional<ProcessHandle> findNode(ClusterFile.Node node) {
-        return findProcess(node.pid(), directory.getDataDirectory(node.id()));
+        return Processes.findProcess(node.pid(), directory.getDataDirectory(node.id()));
     }
 
     /** Throws the error of a process that this object has launched and that has exited. */
@@ -86,8 +85,10 @@ final class LocalProcesses {
         });
     }
 
-    void stopLaunched() {
-        stopProcesses(launched.values().stream().map(Process::toHandle).toList());
+    synchronized void stopLaunched() {
+        isStopped = true;
+        Processes.stopProcesses(
+                launched.values().stream().map(Process::toHandle).toList());
     }
 
     /** Returns the number of processes that were running. */
@@ -95,12 +96,11 @@ final class LocalProcesses {
         List<ProcessHandle> processes = Stream.concat(
                         findGateway(file).stream(), file.nodes().stream().flatMap(node -> findNode(node).stream()))
                 .toList();
-        stopProcesses(processes);
+        Processes.stopProcesses(processes);
         return processes.size();
     }
 
-    private ClusterFile.Node launchNode(ClusterFile.Node node, String memory, List<String> seeds, String javaOptions)
-            throws IOException {
+    private ClusterFile.Node launchNode(ClusterFile.Node node, String memory, List<String> seeds) throws IOException {
         String dataDirectory = directory.getDataDirectory(node.id()).toString();
         List<String> arguments =
                 new ArrayList<>(List.of("node", "run", "--id", node.id(), "--data-directory", dataDirectory));
@@ -109,14 +109,13 @@ final class LocalProcesses {
             arguments.addAll(List.of("--seeds", String.join(",", seeds)));
         }
         return new ClusterFile.Node(
-                node.id(),
-                launchProcess(node.id(), javaOptions, arguments),
-                node.address(),
-                dataDirectory,
-                node.zone());
+                node.id(), launchProcess(node.id(), arguments), node.address(), dataDirectory, node.zone());
     }
 
-    private long launchProcess(String name, String javaOptions, List<String> arguments) throws IOException {
+    private synchronized long launchProcess(String name, List<String> arguments) throws IOException {
+        if (isStopped) {
+            throw new IOException("cannot launch " + name + ", because the cluster is stopping");
+        }
         String launcher = Objects.requireNonNull(
                 System.getProperty("arcstore.launcher"),
                 "the property arcstore.launcher is not set; use the arcstore script");
@@ -136,40 +135,7 @@ final class LocalProcesses {
     }
 
     private Optional<ProcessHandle> findGateway(ClusterFile file) {
-        return findProcess(file.gatewayPid(), directory.getPath());
-    }
-
-    /** Process ids are reused, so the process must also have {@code argument} on its command line. */
-    private static Optional<ProcessHandle> findProcess(long pid, Path argument) {
-        return ProcessHandle.of(pid)
-                .filter(_ -> readProcessFile(pid, "cmdline").contains("directory\0" + argument + "\0"));
-    }
-
-    private static void stopProcesses(List<ProcessHandle> processes) {
-        BooleanSupplier haveExited = () -> processes.stream().allMatch(LocalProcesses::hasExited);
-        processes.forEach(ProcessHandle::destroy);
-        if (!Polling.waitUntil(STOP_TIMEOUT, haveExited)) {
-            processes.forEach(ProcessHandle::destroyForcibly);
-            if (!Polling.waitUntil(STOP_TIMEOUT, haveExited)) {
-                throw new ArcstoreException(
-                        ErrorCode.UNAVAILABLE, "one of the processes " + processes + " is still running after SIGKILL");
-            }
-        }
-    }
-
-    /** A zombie counts as alive until its parent reaps it, which the first process of a container may never do. */
-    private static boolean hasExited(ProcessHandle process) {
-        String status = readProcessFile(process.pid(), "status");
-        return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
-    }
-
-    /** Returns an empty string if the process does not exist. */
-    private static String readProcessFile(long pid, String name) {
-        try {
-            return new String(Files.readAllBytes(Path.of("/proc", String.valueOf(pid), name)), StandardCharsets.UTF_8);
-        } catch (IOException _) {
-            return "";
-        }
+        return Processes.findProcess(file.gatewayPid(), directory.getPath());
     }
 
     /** Returns the last error message of the command in {@code logFile}, or else its last line. */

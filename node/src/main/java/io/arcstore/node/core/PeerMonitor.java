@@ -72,6 +72,12 @@ public final class PeerMonitor {
         return ownHealth;
     }
 
+    /** Returns whether the peer is reachable and not stopping, so that it can soon be given a leadership. */
+    public boolean isStaying(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer != null && peer.state.isReachable() && !peer.health.isStopping();
+    }
+
     public boolean isDiskFull(String peerId) {
         Peer peer = peers.get(peerId);
         return peer != null && peer.state.isReachable() && peer.health.isDiskFull();

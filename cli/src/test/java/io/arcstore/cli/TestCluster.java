@@ -1,0 +1,108 @@
+package io.arcstore.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.cli.cluster.Polling;
+import io.arcstore.cli.cluster.Processes;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.client.options.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** A local cluster of real processes, driven through the launcher. Starting takes seconds, so share one per test class. */
+public final class TestCluster implements AutoCloseable {
+    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
+
+    private final Path directory;
+    private final PortRange ports;
+
+    private TestCluster(Path directory, PortRange ports) {
+        this.directory = directory;
+        this.ports = ports;
+    }
+
+    /** Starts a cluster that can grow to 14 nodes. {@code options} are passed to {@code cluster start}. */
+    public static TestCluster start(Path directory, int nodeCount, String... options) throws IOException {
+        TestCluster cluster = new TestCluster(directory, PortRange.reserve());
+        List<String> arguments = new ArrayList<>(List.of(
+                "cluster",
+                "start",
+                "--nodes=" + nodeCount,
+                "--base-port=" + cluster.ports.getPort(0),
+                "--memory=768m"));
+        arguments.addAll(List.of(options));
+        CommandResult result = cluster.run(arguments.toArray(String[]::new));
+        if (result.exitCode() != 0) {
+            cluster.close();
+        }
+        result.requireSuccess();
+        return cluster;
+    }
+
+    /** Fails unless {@code condition} becomes true within two minutes. */
+    public static void waitUntil(String description, BooleanSupplier condition) {
+        assertThat(Polling.waitUntil(WAIT_TIMEOUT, condition)).as(description).isTrue();
+    }
+
+    /** Runs {@code arcstore} with the {@code --directory} of this cluster after {@code arguments}. */
+    public CommandResult run(String... arguments) {
+        return CommandResult.run(
+                Map.of(),
+                Stream.concat(Stream.of(arguments), Stream.of("--directory=" + directory))
+                        .toList());
+    }
+
+    public ArcstoreClient connect() throws IOException {
+        ClusterFile file = getFile();
+        return ArcstoreClient.connect(ClientOptions.of(file.seeds(), file.token())
+                .withReadTimeout(Duration.ofSeconds(60))
+                .withWriteTimeout(Duration.ofSeconds(60)));
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public ClusterFile getFile() throws IOException {
+        return ClusterFile.load(directory);
+    }
+
+    public ClusterFile.Node getNode(String nodeId) throws IOException {
+        return getFile().nodes().stream()
+                .filter(node -> node.id().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the log of a node, or of {@code gateway}. */
+    public String readLog(String processName) throws IOException {
+        return Files.readString(directory.resolve("logs").resolve(processName + ".log"));
+    }
+
+    /** Sends a signal such as STOP or CONT. After KILL and TERM, waits until the process has exited. */
+    public void signalNode(String nodeId, String signal) throws IOException {
+        ProcessHandle process = ProcessHandle.of(getNode(nodeId).pid()).orElseThrow();
+        Process kill = new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid()).start();
+        assertThat(kill.onExit().join().exitValue()).isZero();
+        if (signal.equals("KILL") || signal.equals("TERM")) {
+            waitUntil("node " + nodeId + " exits", () -> Processes.hasExited(process));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (ports) {
+            if (ClusterFile.exists(directory)) {
+                run("cluster", "stop").requireSuccess();
+            }
+        }
+    }
+}
