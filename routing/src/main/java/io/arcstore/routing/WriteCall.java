@@ -28,14 +28,15 @@ final class WriteCall extends ArcCall {
 
     WriteCall(RouterContext context, RequestId id, WritePlan plan, long timeoutNanos, Consumer<ArcReply> callback) {
         super(context, ArcTarget.LEADER, timeoutNanos, callback);
-        this.id = id;
+        this.id = id.withKey(plan.key());
         this.plan = plan;
     }
 
     @Override
     Arc findArc() {
         if (!isCrossArc) {
-            Arc arc = mayBeApplied()
+            // Another client may have applied a write with the same key to one arc, before that arc was split.
+            Arc arc = mayBeApplied() || plan.key() != null
                     ? context.table().getContaining(plan.mutations().get(0).position())
                     : context.table().findEnclosing(plan.mutations(), Mutation::getInterval);
             if (arc != null) {

@@ -7,12 +7,15 @@ import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
+import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The mutations of a write that is within the limits and inside one root. The nodes validate the JSON. */
-record WritePlan(Position root, List<Mutation> mutations) {
+record WritePlan(
+        Position root, List<Mutation> mutations, @Nullable IdempotencyKey key) {
     static WritePlan compile(List<Operation> operations, RootDepths rootDepths) {
         validateSizes(operations);
         Coordinate root = rootDepths.getRoot(Coordinate.parse(operations.get(0).coordinate()));
@@ -41,7 +44,20 @@ record WritePlan(Position root, List<Mutation> mutations) {
         return new WritePlan(
                 PositionCodec.truncate(
                         mutations.get(0).position(), root.segments().size()),
-                mutations);
+                mutations,
+                computeKey(operations, mutations));
+    }
+
+    private static @Nullable IdempotencyKey computeKey(List<Operation> operations, List<Mutation> mutations) {
+        for (int index = 1; index < operations.size(); index++) {
+            if (operations.get(index).idempotencyKey() != null) {
+                throw new ArcstoreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "operation " + index + " has an idempotency key; only operation 0 can have one");
+            }
+        }
+        String key = operations.get(0).idempotencyKey();
+        return key == null ? null : IdempotencyKey.compute(key, mutations);
     }
 
     private static void validateSizes(List<Operation> operations) {

@@ -12,6 +12,7 @@ public record ArcState(
         long appliedTerm,
         long lastVersion,
         long evictedIndex,
+        long evictedKeyIndex,
         List<Arc> lastSplitPieces,
         Transactions transactions) {
     /** Returns the state of an arc that is created with the cluster. */
@@ -22,6 +23,7 @@ public record ArcState(
                 arc.firstIndex(),
                 1,
                 1,
+                0,
                 0,
                 List.of(),
                 Transactions.NONE);

@@ -66,7 +66,8 @@ public final class ArcStateMachine {
         this.counters = context.counters();
 
         this.keyspace = keyspace;
-        this.results = new RecordedResults(context.options().maxRecordedResults(), state.evictedIndex());
+        this.results = new RecordedResults(
+                context.options().maxRecordedResults(), state.evictedIndex(), state.evictedKeyIndex());
         this.arc = state.arc();
         this.membership = state.membership();
         this.lastSplitPieces = state.lastSplitPieces();
@@ -84,6 +85,7 @@ public final class ArcStateMachine {
                 appliedTerm,
                 lastVersion,
                 results.getEvictedIndex(),
+                results.getEvictedKeyIndex(),
                 lastSplitPieces,
                 getTransactions());
     }
@@ -363,6 +365,7 @@ public final class ArcStateMachine {
                     term,
                     lastVersion,
                     results.getEvictedIndex(),
+                    results.getEvictedKeyIndex(),
                     List.of(),
                     getTransactions()));
         }

@@ -1,29 +1,23 @@
 package io.arcstore.node.state;
 
 import io.arcstore.model.ErrorCode;
-import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.store.BufferedStore;
-import io.arcstore.node.store.MetadataKind;
+import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.RequestId;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The results of the recent writes of an arc, oldest first, so that a retry gets the original answer and has no second
- * effect. It is replicated state. A result that is not here either never existed, or had a log index of at most
+ * The results of the recent writes of an arc, so that a retry gets the original answer and has no second effect. It is
+ * replicated state. The result of a request id that is not here either never existed, or had a log index of at most
  * {@link #getEvictedIndex}.
  *
- * <p>The results are packed into one ring of longs, because they live long enough to burden the garbage collector.
+ * <p>A write with an idempotency key is also recorded under that key, if it succeeds. Its retry can come from another
+ * client and so has no floor index: only age evicts a key, and the leader bounds their number by refusing new ones.
  */
 public final class RecordedResults {
-    private static final long RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
     /** The stored form of the failure at index {@code i} is {@code -1 - i}, so this list is only ever appended to. */
     private static final List<ErrorCode> FAILURE_CODES = List.of(
             ErrorCode.CONDITION_FAILED,
@@ -32,41 +26,39 @@ public final class RecordedResults {
             ErrorCode.DRAINING,
             ErrorCode.UNAVAILABLE);
 
-    private static final int CLIENT_ID = 0;
-    private static final int SEQUENCE = 1;
-    private static final int INDEX = 2;
-    private static final int TIME_MILLIS = 3;
-    private static final int RESULT = 4;
-    private static final int FIELD_COUNT = 5;
-
     private final int maxCount;
-    /** From the hash of a request id to the number of its result. */
-    private final Long2LongOpenHashMap numbersByHash = new Long2LongOpenHashMap();
-    /** The highest log index in each stored chunk. */
-    private final Deque<Long> chunkIndexes = new ArrayDeque<>();
+    private final ResultRing byRequestId;
+    private final ResultRing byKey;
 
-    private long[] ring = new long[16 * FIELD_COUNT];
-    private long firstNumber;
-    private long firstUnstoredNumber;
-    private long nextNumber;
-    private long evictedIndex;
-
-    public RecordedResults(int maxCount, long evictedIndex) {
+    RecordedResults(int maxCount, long evictedIndex, long evictedKeyIndex) {
         this.maxCount = maxCount;
-        this.evictedIndex = evictedIndex;
-        numbersByHash.defaultReturnValue(-1);
+        this.byRequestId = new ResultRing(ResultRing.Kind.REQUEST_IDS, evictedIndex);
+        this.byKey = new ResultRing(ResultRing.Kind.IDEMPOTENCY_KEYS, evictedKeyIndex);
     }
 
     public long getEvictedIndex() {
-        return evictedIndex;
+        return byRequestId.getEvictedIndex();
+    }
+
+    long getEvictedKeyIndex() {
+        return byKey.getEvictedIndex();
+    }
+
+    public int getKeyCount() {
+        return byKey.getCount();
+    }
+
+    /** Returns whether a write at {@code timeMillis} would evict an idempotency key. */
+    public boolean hasExpiredKey(long timeMillis) {
+        return byKey.hasExpiredResult(timeMillis);
     }
 
     public @Nullable Outcome find(RequestId id) {
-        long number = numbersByHash.get(hashRequestId(id.clientId(), id.sequence()));
-        if (number < 0 || getField(number, CLIENT_ID) != id.clientId() || getField(number, SEQUENCE) != id.sequence()) {
-            return null;
+        long number = byRequestId.findNumber(id.clientId(), id.sequence());
+        if (number == ResultRing.NO_RESULT || !byRequestId.hasId(number, id.clientId(), id.sequence())) {
+            return id.key() == null ? null : findByKey(id.key());
         }
-        long result = getField(number, RESULT);
+        long result = byRequestId.getResult(number);
         if (result >= 0) {
             return new Outcome.Applied(result);
         }
@@ -82,91 +74,53 @@ public final class RecordedResults {
             when FAILURE_CODES.contains(refused.code()) -> -1L - FAILURE_CODES.indexOf(refused.code());
             default -> throw new IllegalArgumentException("cannot record " + outcome);
         };
-        while (firstNumber < nextNumber
-                && (nextNumber - firstNumber >= maxCount
-                        || timeMillis - getField(firstNumber, TIME_MILLIS) > RETENTION_MILLIS)) {
-            evictedIndex = getField(firstNumber, INDEX);
-            numbersByHash.remove(
-                    hashRequestId(getField(firstNumber, CLIENT_ID), getField(firstNumber, SEQUENCE)), firstNumber);
-            firstNumber++;
+        byRequestId.evictResults(timeMillis, maxCount - 1);
+        byRequestId.appendResult(id.clientId(), id.sequence(), index, timeMillis, result);
+        byKey.evictResults(timeMillis, Integer.MAX_VALUE);
+        if (id.key() != null && outcome instanceof Outcome.Applied) {
+            byKey.appendResult(id.key().keyHash(), id.key().requestHash(), index, timeMillis, result);
         }
-        append(new long[] {id.clientId(), id.sequence(), index, timeMillis, result});
     }
 
     /** Encodes all results, for a snapshot or for the pieces of a split. */
     public byte[] encode() {
-        return encodeFrom(firstNumber);
+        byte[] requestIds = byRequestId.encodeSection();
+        byte[] keys = byKey.encodeSection();
+        return ByteBuffer.allocate(requestIds.length + keys.length)
+                .put(requestIds)
+                .put(keys)
+                .array();
     }
 
     /** Adds encoded results that have not been evicted. With {@code isStored}, they are one chunk of the store. */
     public void load(byte[] encoded, boolean isStored) {
         LongBuffer buffer = ByteBuffer.wrap(encoded).asLongBuffer();
-        long[] fields = new long[FIELD_COUNT];
         while (buffer.hasRemaining()) {
-            buffer.get(fields);
-            if (fields[INDEX] > evictedIndex) {
-                append(fields);
-            }
-        }
-        if (isStored) {
-            chunkIndexes.addLast(fields[INDEX]);
-            firstUnstoredNumber = nextNumber;
+            (buffer.get() == ResultRing.Kind.REQUEST_IDS.tag ? byRequestId : byKey).loadSection(buffer, isStored);
         }
     }
 
-    /** Stores the new results as one chunk, and deletes the chunks that are wholly evicted. */
     void storeChanges(BufferedStore store, long arcId) {
-        if (firstUnstoredNumber < nextNumber) {
-            long chunkIndex = getField(nextNumber - 1, INDEX);
-            store.putMetadata(
-                    MetadataKind.WRITE_RESULTS.createKey(arcId, chunkIndex),
-                    encodeFrom(Math.max(firstNumber, firstUnstoredNumber)));
-            chunkIndexes.addLast(chunkIndex);
-            firstUnstoredNumber = nextNumber;
-        }
-        deleteChunks(store, arcId, evictedIndex);
+        byRequestId.storeChanges(store, arcId);
+        byKey.storeChanges(store, arcId);
     }
 
     void deleteChunks(BufferedStore store, long arcId, long maxIndex) {
-        while (!chunkIndexes.isEmpty() && chunkIndexes.getFirst() <= maxIndex) {
-            store.add(
-                    new StoreOperation.DeleteMetadata(
-                            MetadataKind.WRITE_RESULTS.createKey(arcId, chunkIndexes.removeFirst())),
-                    0);
+        byRequestId.deleteChunks(store, arcId, maxIndex);
+        byKey.deleteChunks(store, arcId, maxIndex);
+    }
+
+    private @Nullable Outcome findByKey(IdempotencyKey key) {
+        long number = byKey.findNumber(key.keyHash(), key.requestHash());
+        if (number == ResultRing.NO_RESULT) {
+            return null;
         }
-    }
-
-    private void append(long[] fields) {
-        if ((nextNumber - firstNumber) * FIELD_COUNT == ring.length) {
-            long[] grown = new long[2 * ring.length];
-            for (long number = firstNumber; number < nextNumber; number++) {
-                System.arraycopy(ring, getOffset(ring, number), grown, getOffset(grown, number), FIELD_COUNT);
-            }
-            ring = grown;
-        }
-        System.arraycopy(fields, 0, ring, getOffset(ring, nextNumber), FIELD_COUNT);
-        numbersByHash.put(hashRequestId(fields[CLIENT_ID], fields[SEQUENCE]), nextNumber++);
-    }
-
-    private byte[] encodeFrom(long startNumber) {
-        ByteBuffer bytes = ByteBuffer.allocate((int) (nextNumber - startNumber) * FIELD_COUNT * Long.BYTES);
-        LongBuffer buffer = bytes.asLongBuffer();
-        for (long number = startNumber; number < nextNumber; number++) {
-            buffer.put(ring, getOffset(ring, number), FIELD_COUNT);
-        }
-        return bytes.array();
-    }
-
-    private long getField(long number, int field) {
-        return ring[getOffset(ring, number) + field];
-    }
-
-    private static int getOffset(long[] array, long number) {
-        return (int) (number & (array.length / FIELD_COUNT - 1)) * FIELD_COUNT;
-    }
-
-    /** The hash differs for all sequences of one client. */
-    private static long hashRequestId(long clientId, long sequence) {
-        return HashCommon.murmurHash3(clientId) + sequence;
+        // The refusal is not final, because a delayed attempt can arrive after the key has expired.
+        return byKey.hasId(number, key.keyHash(), key.requestHash())
+                ? new Outcome.Applied(byKey.getResult(number))
+                : new Outcome.Refused(
+                        ErrorCode.INVALID_REQUEST,
+                        "the idempotency key was already used for a different request to this coordinate",
+                        false);
     }
 }

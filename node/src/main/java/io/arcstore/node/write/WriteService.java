@@ -32,11 +32,13 @@ public final class WriteService {
     private final NodeContext context;
     private final ReplicaSet replicas;
     private final Refusals refusals;
+    private final KeyAdmission keyAdmission;
 
     public WriteService(NodeContext context, ReplicaSet replicas) {
         this.context = context;
         this.replicas = replicas;
         this.refusals = new Refusals(context, replicas);
+        this.keyAdmission = new KeyAdmission(context, replicas);
     }
 
     public void onWrite(Request.Write write, Consumer<Response> responder) {
@@ -93,6 +95,12 @@ public final class WriteService {
                 refuse(ErrorCode.DRAINING, machine.createDrainingRefusal().message());
             } else if (addsData() && isAnyDiskFull(machine.getArc())) {
                 refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
+            } else if (write.id().key() != null && !keyAdmission.canRecordKey(machine.getResults())) {
+                refuse(
+                        ErrorCode.OVERLOADED,
+                        "arc " + write.arcId() + " holds "
+                                + machine.getResults().getKeyCount()
+                                + " unexpired idempotency keys, and has no memory for more");
             } else {
                 replica.propose(
                         write.root().getRootHash(),

@@ -15,6 +15,7 @@ import io.arcstore.server.gateway.json.ResultFields;
 import io.arcstore.server.gateway.json.Versions;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -91,21 +92,22 @@ final class DocumentEndpoints {
     private static CompletableFuture<Reply> writeDocument(
             ArcstoreClient client, ApiRequest request, Operation operation) {
         Preconditions preconditions = Preconditions.parse(request);
-        return client.batchAsync(preconditions.guardOperation(operation)).handle((version, failure) -> {
-            if (failure == null) {
-                Reply reply = createVersionReply(version);
-                return operation.json().length == 0
-                        ? reply
-                        : reply.withHeader("ETag", Preconditions.formatTag(version));
-            }
-            boolean isAbsent = Reply.unwrapFailure(failure) instanceof ArcstoreException refusal
-                    && refusal.getCode() == ErrorCode.NOT_FOUND;
-            return isAbsent && preconditions.requiresAnyVersion()
-                    ? Reply.ofError(
-                            ErrorCode.CONDITION_FAILED,
-                            "If-Match is '*', but '" + operation.coordinate() + "' has no document")
-                    : Reply.ofFailure(failure);
-        });
+        return writeBatch(client, request, preconditions.guardOperation(operation))
+                .handle((version, failure) -> {
+                    if (failure == null) {
+                        Reply reply = createVersionReply(version);
+                        return operation.json().length == 0
+                                ? reply
+                                : reply.withHeader("ETag", Preconditions.formatTag(version));
+                    }
+                    boolean isAbsent = Reply.unwrapFailure(failure) instanceof ArcstoreException refusal
+                            && refusal.getCode() == ErrorCode.NOT_FOUND;
+                    return isAbsent && preconditions.requiresAnyVersion()
+                            ? Reply.ofError(
+                                    ErrorCode.CONDITION_FAILED,
+                                    "If-Match is '*', but '" + operation.coordinate() + "' has no document")
+                            : Reply.ofFailure(failure);
+                });
     }
 
     private static CompletableFuture<Reply> applyBatch(ArcstoreClient client, ApiRequest request) {
@@ -115,8 +117,17 @@ final class DocumentEndpoints {
                     ErrorCode.INVALID_REQUEST,
                     "a batch takes neither If-Match nor If-None-Match; use the fields if_version and if_absent");
         }
-        return client.batchAsync(BatchRequest.parse(request.getBody()).operations())
+        return writeBatch(client, request, BatchRequest.parse(request.getBody()).operations())
                 .thenApply(DocumentEndpoints::createVersionReply);
+    }
+
+    private static CompletableFuture<Long> writeBatch(
+            ArcstoreClient client, ApiRequest request, List<Operation> operations) {
+        List<Operation> keyedOperations = new ArrayList<>(operations);
+        if (!operations.isEmpty()) {
+            keyedOperations.set(0, operations.getFirst().withIdempotencyKey(request.findHeader("Idempotency-Key")));
+        }
+        return client.batchAsync(keyedOperations);
     }
 
     private static Reply createVersionReply(long version) {

@@ -1,0 +1,178 @@
+package io.arcstore.node.state;
+
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.node.store.MetadataKind;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Results of writes in log order, indexed by an id of two longs and stored in chunks. They are packed into one ring of
+ * longs, because they live long enough to burden the garbage collector.
+ */
+final class ResultRing {
+    static final long NO_RESULT = -1;
+
+    private static final int ID_HIGH = 0;
+    private static final int ID_LOW = 1;
+    private static final int INDEX = 2;
+    private static final int TIME_MILLIS = 3;
+    private static final int RESULT = 4;
+    private static final int FIELD_COUNT = 5;
+
+    /** What the ids of a ring are. The tag is stored. */
+    enum Kind {
+        /** A client id and a sequence number. */
+        REQUEST_IDS(0, TimeUnit.MINUTES.toMillis(5)),
+        /** The two hashes of an idempotency key, indexed by the first. The promised 10 minutes, and 2 for clock skew. */
+        IDEMPOTENCY_KEYS(1, TimeUnit.MINUTES.toMillis(12));
+
+        final int tag;
+        final long retentionMillis;
+
+        Kind(int tag, long retentionMillis) {
+            this.tag = tag;
+            this.retentionMillis = retentionMillis;
+        }
+    }
+
+    private final Kind kind;
+
+    /** From the hash of an id to the number of its result. */
+    private final Long2LongOpenHashMap numbersByHash = new Long2LongOpenHashMap();
+
+    /** The highest log index in each stored chunk. */
+    private final Deque<Long> chunkIndexes = new ArrayDeque<>();
+
+    private long[] ring = new long[16 * FIELD_COUNT];
+    private long firstNumber;
+    private long firstUnstoredNumber;
+    private long nextNumber;
+    private long evictedIndex;
+
+    ResultRing(Kind kind, long evictedIndex) {
+        this.kind = kind;
+        this.evictedIndex = evictedIndex;
+        numbersByHash.defaultReturnValue(NO_RESULT);
+    }
+
+    long getEvictedIndex() {
+        return evictedIndex;
+    }
+
+    int getCount() {
+        return (int) (nextNumber - firstNumber);
+    }
+
+    /** Returns the number of the newest result whose id has the same hash, or {@link #NO_RESULT}. */
+    long findNumber(long idHigh, long idLow) {
+        return numbersByHash.get(hashId(idHigh, idLow));
+    }
+
+    boolean hasId(long number, long idHigh, long idLow) {
+        return getField(number, ID_HIGH) == idHigh && getField(number, ID_LOW) == idLow;
+    }
+
+    long getResult(long number) {
+        return getField(number, RESULT);
+    }
+
+    boolean hasExpiredResult(long timeMillis) {
+        return firstNumber < nextNumber && timeMillis - getField(firstNumber, TIME_MILLIS) > kind.retentionMillis;
+    }
+
+    /** Evicts the results that have expired at {@code timeMillis}, and the oldest ones above {@code maxCount}. */
+    void evictResults(long timeMillis, int maxCount) {
+        while (getCount() > maxCount || hasExpiredResult(timeMillis)) {
+            evictedIndex = getField(firstNumber, INDEX);
+            numbersByHash.remove(hashId(getField(firstNumber, ID_HIGH), getField(firstNumber, ID_LOW)), firstNumber);
+            firstNumber++;
+        }
+    }
+
+    void appendResult(long idHigh, long idLow, long index, long timeMillis, long result) {
+        appendFields(new long[] {idHigh, idLow, index, timeMillis, result});
+    }
+
+    /** Encodes all results as a section: the tag of the kind, their count, and their fields. */
+    byte[] encodeSection() {
+        return encodeFrom(firstNumber);
+    }
+
+    /** Adds the unevicted results of a section whose tag has been read. With {@code isStored}, it is a stored chunk. */
+    void loadSection(LongBuffer buffer, boolean isStored) {
+        long[] fields = new long[FIELD_COUNT];
+        for (long remainingCount = buffer.get(); remainingCount > 0; remainingCount--) {
+            buffer.get(fields);
+            if (fields[INDEX] > evictedIndex) {
+                appendFields(fields);
+            }
+        }
+        if (isStored) {
+            chunkIndexes.addLast(fields[INDEX]);
+            firstUnstoredNumber = nextNumber;
+        }
+    }
+
+    /** Stores the new results as one chunk, and deletes the chunks that are wholly evicted. */
+    void storeChanges(BufferedStore store, long arcId) {
+        long startNumber = Math.max(firstNumber, firstUnstoredNumber);
+        if (startNumber < nextNumber) {
+            long chunkIndex = getField(nextNumber - 1, INDEX);
+            store.putMetadata(createChunkKey(arcId, chunkIndex), encodeFrom(startNumber));
+            chunkIndexes.addLast(chunkIndex);
+            firstUnstoredNumber = nextNumber;
+        }
+        deleteChunks(store, arcId, evictedIndex);
+    }
+
+    void deleteChunks(BufferedStore store, long arcId, long maxIndex) {
+        while (!chunkIndexes.isEmpty() && chunkIndexes.getFirst() <= maxIndex) {
+            store.add(new StoreOperation.DeleteMetadata(createChunkKey(arcId, chunkIndexes.removeFirst())), 0);
+        }
+    }
+
+    private byte[] createChunkKey(long arcId, long chunkIndex) {
+        return MetadataKind.WRITE_RESULTS.createKey(arcId, 2 * chunkIndex + kind.tag);
+    }
+
+    private void appendFields(long[] fields) {
+        if (getCount() * FIELD_COUNT == ring.length) {
+            long[] grown = new long[2 * ring.length];
+            for (long number = firstNumber; number < nextNumber; number++) {
+                System.arraycopy(ring, getOffset(ring, number), grown, getOffset(grown, number), FIELD_COUNT);
+            }
+            ring = grown;
+        }
+        System.arraycopy(fields, 0, ring, getOffset(ring, nextNumber), FIELD_COUNT);
+        numbersByHash.put(hashId(fields[ID_HIGH], fields[ID_LOW]), nextNumber++);
+    }
+
+    private byte[] encodeFrom(long startNumber) {
+        int count = (int) (nextNumber - startNumber);
+        ByteBuffer bytes = ByteBuffer.allocate((2 + count * FIELD_COUNT) * Long.BYTES);
+        LongBuffer buffer = bytes.asLongBuffer().put(kind.tag).put(count);
+        for (long number = startNumber; number < nextNumber; number++) {
+            buffer.put(ring, getOffset(ring, number), FIELD_COUNT);
+        }
+        return bytes.array();
+    }
+
+    private long getField(long number, int field) {
+        return ring[getOffset(ring, number) + field];
+    }
+
+    private static int getOffset(long[] array, long number) {
+        return (int) (number & (array.length / FIELD_COUNT - 1)) * FIELD_COUNT;
+    }
+
+    /** The hash of a request id differs for all sequences of one client. */
+    private long hashId(long idHigh, long idLow) {
+        return kind == Kind.REQUEST_IDS ? HashCommon.murmurHash3(idHigh) + idLow : idHigh;
+    }
+}

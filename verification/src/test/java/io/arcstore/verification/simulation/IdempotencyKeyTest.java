@@ -1,0 +1,113 @@
+package io.arcstore.verification.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.node.NodeOptions;
+import io.arcstore.routing.Operation;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.Environment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Every write with a key goes through a new client, as a retry through another gateway would. */
+class IdempotencyKeyTest {
+    private static final String FIRST = "sellers/1/orders/10";
+    private static final String SECOND = "sellers/1/orders/90";
+    private static final int MAX_RECORDED_RESULTS = 4;
+    private static final int KEY_BUDGET_BYTES = 5000;
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(
+            Environment.create(1, null),
+            ClusterConfig.of(6, 1)
+                    .withOptions(new NodeOptions(
+                            1 << 20,
+                            KEY_BUDGET_BYTES,
+                            2000,
+                            1 << 16,
+                            MAX_RECORDED_RESULTS,
+                            TimeUnit.SECONDS.toNanos(10))));
+    private final SimulatedClient client = cluster.createClient();
+
+    @Test
+    void keyOutlivesOtherWritesAMoveARestartAndTenMinutes() {
+        Object version = writeBatch("key", "1");
+        cluster.runFor(TimeUnit.SECONDS.toNanos(590));
+        for (int index = 0; index < 10 * MAX_RECORDED_RESULTS; index++) {
+            client.put(FIRST, "2").awaitValue();
+        }
+        cluster.getOperator().orderMove(1, List.of("n4", "n5", "n6")).awaitValue();
+        cluster.awaitHealthy();
+        cluster.getNodes().forEach(node -> node.cutPower());
+        cluster.getNodes().forEach(node -> node.start());
+        cluster.awaitHealthy();
+
+        assertThat(writeBatch("key", "1")).isInstanceOf(Long.class).isEqualTo(version);
+        assertThat(writeBatch("key", "3")).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(client.awaitJson(FIRST)).isEqualTo("2");
+    }
+
+    @Test
+    void batchThatASplitSpreadsOverArcsIsNotAppliedAgain() {
+        splitAt("sellers/1/orders/5");
+        Object singleArcVersion = writeBatch("single-arc", "1");
+        splitAt("sellers/1/orders/50");
+        Object crossArcVersion = writeBatch("cross-arc", "2");
+        client.put(SECOND, "3").awaitValue();
+
+        assertThat(writeBatch("single-arc", "1")).isInstanceOf(Long.class).isEqualTo(singleArcVersion);
+        assertThat(writeBatch("cross-arc", "2")).isInstanceOf(Long.class).isEqualTo(crossArcVersion);
+        assertThat(client.awaitJson(SECOND)).isEqualTo("3");
+    }
+
+    @Test
+    void refusedWriteDoesNotUseUpItsKey() {
+        cluster.getOperator().awaitDrain(cluster.getNodeIds());
+        assertThat(writeBatch("key", "1")).isEqualTo(ErrorCode.DRAINING);
+        cluster.getOperator().awaitResume();
+        assertThat(writeBatch("key", "1")).isInstanceOf(Long.class);
+        assertThat(client.awaitJson(FIRST)).isEqualTo("1");
+    }
+
+    @Test
+    void fullArcRefusesNewKeysUntilOldOnesExpire() {
+        List<Object> results = IntStream.range(0, 100)
+                .mapToObj(index -> writeBatch("key" + index, "1"))
+                .toList();
+        assertThat(results.getLast()).isEqualTo(ErrorCode.OVERLOADED);
+        client.put(FIRST, "2").awaitValue();
+        assertThat(writeBatch("key0", "1")).isInstanceOf(Long.class).isEqualTo(results.getFirst());
+
+        cluster.runFor(TimeUnit.MINUTES.toNanos(13));
+        assertThat(writeBatch("key99", "1")).isInstanceOf(Long.class);
+    }
+
+    private void splitAt(String coordinate) {
+        cluster.getOperator().orderRangeSplit(coordinate).awaitValue();
+        cluster.awaitHealthy();
+    }
+
+    /** Stores {@code json} at both coordinates, and returns the version or the error code. */
+    private Object writeBatch(String key, String json) {
+        List<Operation> batch = List.of(
+                Operation.put(FIRST, json.getBytes(UTF_8)).withIdempotencyKey(key),
+                Operation.put(SECOND, json.getBytes(UTF_8)));
+        CompletableFuture<Object> result = new CompletableFuture<>();
+        cluster.createClient()
+                .getProcess()
+                .getRouter()
+                .write(
+                        batch,
+                        TimeUnit.SECONDS.toNanos(5),
+                        result::complete,
+                        failure -> result.complete(failure.getCode()));
+        cluster.waitUntil("the write completes", result::isDone);
+        return result.join();
+    }
+}
