@@ -7,6 +7,7 @@ import io.arcstore.bench.driver.MongodbDriver.ReadGuarantee;
 import io.arcstore.bench.driver.Peer;
 import io.arcstore.bench.driver.PostgresqlDriver;
 import io.arcstore.bench.driver.ProcessCpu;
+import io.arcstore.bench.operations.OperationsCommand;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import tools.jackson.core.JacksonException;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,
+        subcommands = OperationsCommand.class,
         description = "Runs the marketplace workload in open loop and checks every answer.")
 public final class BenchCommand implements Callable<Integer> {
     @Spec

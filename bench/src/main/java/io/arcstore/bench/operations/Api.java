@@ -1,0 +1,22 @@
+package io.arcstore.bench.operations;
+
+import io.arcstore.routing.Operation;
+import java.io.IOException;
+import java.util.List;
+
+/** One of the three ways to call the store. An implementation throws if a call fails. */
+interface Api {
+    void putDocument(String coordinate, byte[] json) throws IOException;
+
+    void patchDocument(String coordinate, byte[] patch) throws IOException;
+
+    byte[] getDocument(String coordinate) throws IOException;
+
+    void deleteSubtree(String coordinate) throws IOException;
+
+    /** Applies puts within one root. The command line, which has no batch, imports them. */
+    void putBatch(List<Operation> puts) throws IOException;
+
+    /** Reads every page of a subtree, and returns the number of documents. */
+    long readSubtree(String coordinate) throws IOException;
+}
