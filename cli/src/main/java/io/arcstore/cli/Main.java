@@ -3,6 +3,7 @@ package io.arcstore.cli;
 import io.arcstore.bench.BenchCommand;
 import io.arcstore.cli.admin.DrainCommand;
 import io.arcstore.cli.admin.ResumeCommand;
+import io.arcstore.cli.admin.SplitCommand;
 import io.arcstore.cli.cluster.ClusterCommand;
 import io.arcstore.cli.cluster.DemoCommand;
 import io.arcstore.cli.cluster.NodeCommand;
@@ -48,6 +49,7 @@ public final class Main {
             NodeCommand.class,
             DrainCommand.class,
             ResumeCommand.class,
+            SplitCommand.class,
             BenchCommand.class);
 
     private Main() {}

@@ -2,11 +2,17 @@ package io.arcstore.client;
 
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.Backlog;
+import io.arcstore.protocol.ControllerResponse;
 import java.util.List;
 import java.util.Objects;
 
 /** The newest topology of any reachable member, and one report for each of its members. */
-public record ClusterStatus(Topology topology, List<NodeReport> nodes) {
+public record ClusterStatus(Topology topology, List<NodeReport> nodes, ControllerResponse.RootRanking roots) {
+    /** Creates a status without a ranking of roots, as when the controller has no leader. */
+    public ClusterStatus(Topology topology, List<NodeReport> nodes) {
+        this(topology, nodes, ControllerResponse.RootRanking.EMPTY);
+    }
+
     public long getEpoch() {
         return topology.getEpoch();
     }

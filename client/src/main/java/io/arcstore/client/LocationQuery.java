@@ -57,7 +57,10 @@ final class LocationQuery {
                 statusQuery.getTopology().getEpoch(),
                 arcs.stream()
                         .map(arc -> new Location.ArcLocation(
-                                arc.id(), findMostFrequent(listNamedLeaders(arc)), arc.owners()))
+                                arc.id(),
+                                findMostFrequent(listNamedLeaders(arc)),
+                                arc.owners(),
+                                Location.Piece.of(arc.extent(), interval)))
                         .toList()));
     }
 

@@ -1,7 +1,10 @@
 package io.arcstore.client;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.Router;
@@ -30,6 +33,24 @@ final class StatusQuery {
     }
 
     CompletableFuture<ClusterStatus> collectStatus() {
+        return collectNewestReports().thenCompose(this::addRootRanking);
+    }
+
+    /** Asks only a controller leader that has just answered, so a lost controller does not delay the status. */
+    private CompletableFuture<ClusterStatus> addRootRanking(ClusterStatus status) {
+        return status.nodes().stream()
+                .filter(node -> node.getReplicas().stream()
+                        .anyMatch(replica -> replica.arc().id() == Arc.CONTROLLER_ID
+                                && node.member().id().equals(replica.leader())))
+                .findFirst()
+                .map(leader -> callNode(leader.member().address(), new ControllerRequest.RankRoots())
+                        .thenApply(response -> response instanceof ControllerResponse.RootRanking roots
+                                ? new ClusterStatus(status.topology(), status.nodes(), roots)
+                                : status))
+                .orElseGet(() -> CompletableFuture.completedFuture(status));
+    }
+
+    private CompletableFuture<ClusterStatus> collectNewestReports() {
         return collectReports().thenCompose(status -> {
             Topology known = status.topology();
             NodeReport newest = Collections.max(status.nodes(), Comparator.comparingLong(NodeReport::getEpoch));

@@ -125,6 +125,11 @@ public final class Topology {
         return Objects.requireNonNull(findPlacement(arcId), () -> "epoch " + epoch + " has no arc " + arcId);
     }
 
+    /** Returns how many arcs hold a part of the subtree at {@code position}. */
+    public int countArcs(Position position) {
+        return getArcIndex().findOverlapping(Interval.ofSubtree(position)).size();
+    }
+
     /** Returns the index of the arcs, which is built on first use and from then on updated with each epoch. */
     public ArcIndex getArcIndex() {
         ArcIndex index = arcIndex;

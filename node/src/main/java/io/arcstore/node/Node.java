@@ -24,6 +24,7 @@ import io.arcstore.node.snapshot.LogRetention;
 import io.arcstore.node.snapshot.ReadLatencyMonitor;
 import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.snapshot.SnapshotSender;
+import io.arcstore.node.split.ArcSurveyor;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.SharedLog;
 import io.arcstore.node.store.StoredMetadata;
@@ -50,6 +51,7 @@ import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
+import io.arcstore.protocol.SurveyRequest;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,7 @@ public final class Node implements NodeEndpoint {
     private final TopologyService topologyService;
     private final StatusCollector statusCollector;
     private final ControllerGateway controller;
+    private final ArcSurveyor surveyor;
     private final Bootstrap bootstrap;
 
     /** Whether the node has a topology and has opened its replicas. */
@@ -123,6 +126,7 @@ public final class Node implements NodeEndpoint {
         statusCollector = new StatusCollector(context, replicas);
         controller =
                 new ControllerGateway(context, replicas, topologyService, confirmer, statusCollector::collectStatus);
+        surveyor = new ArcSurveyor(context, replicas);
         bootstrap = new Bootstrap(context, replicas, this::startRunning);
         peers.setListener(replicas::onPeerChanged);
         topology.addListener(replicas::onTopologyChanged);
@@ -162,6 +166,7 @@ public final class Node implements NodeEndpoint {
             }
             case PieceRequest ignored ->
                 responder.accept(Response.Refusal.of(ErrorCode.FORBIDDEN, "only nodes may call the pieces of a root"));
+            case SurveyRequest survey -> surveyor.onRequest(survey, responder);
             case ControllerRequest controllerRequest -> controller.onRequest(controllerRequest, responder);
         }
     }

@@ -58,6 +58,24 @@ public sealed interface ControllerRequest extends Request {
      */
     record AwaitFences(long epoch) implements ControllerRequest {}
 
+    /** Takes the next step of a split and answers {@link ControllerResponse.SplitProgress}. It is repeated until complete. */
+    record SplitRoot(String coordinate, SplitLayout layout) implements ControllerRequest {}
+
+    /** Asks for the {@link ControllerResponse.RootRanking}. */
+    record RankRoots() implements ControllerRequest {}
+
+    /** The pieces that a {@link SplitRoot} asks for. */
+    sealed interface SplitLayout {}
+
+    /** Stripes above the highest child of a collection. */
+    record Stripes(int count) implements SplitLayout {}
+
+    /** At least {@code count} pieces of a root, by cutting its largest piece into equal ranges. */
+    record EqualPieces(int count) implements SplitLayout {}
+
+    /** Ranges that start at {@code children}, which need not exist. */
+    record Boundaries(List<String> children) implements SplitLayout {}
+
     /** What a {@link ChangeMembers} does. */
     sealed interface MemberChange {}
 

@@ -1,5 +1,6 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
 import java.util.List;
 
@@ -39,6 +40,20 @@ public sealed interface ControllerResponse extends Response {
 
     /** The drain stays in force. */
     record ResumeRefused(List<Blocker> blockers) implements ControllerResponse {}
+
+    /** Whether the topology of {@code epoch} has the requested pieces. They move to other nodes afterwards. */
+    record SplitProgress(long epoch, boolean isComplete) implements ControllerResponse {}
+
+    /** Estimates for the roots that stand out, in descending order. */
+    record RootRanking(List<HotRoot> hottest, List<LargeRoot> largest) implements ControllerResponse {
+        public static final RootRanking EMPTY = new RootRanking(List.of(), List.of());
+    }
+
+    /** The rate at which documents of a root are written or deleted. */
+    record HotRoot(Position root, double writesPerSecond) {}
+
+    /** The size of one copy of a root. */
+    record LargeRoot(Position root, Usage usage) {}
 
     /** A node that prevents a resume. */
     record Blocker(String node, String reason) {}

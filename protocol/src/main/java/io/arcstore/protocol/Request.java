@@ -14,6 +14,7 @@ public sealed interface Request
                 Request.GetNodeStatus,
                 Request.Initialize,
                 Request.DeclareNodesLost,
+                SurveyRequest,
                 ControllerRequest,
                 Request.DescribeNode,
                 PieceRequest {

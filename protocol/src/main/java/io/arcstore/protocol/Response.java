@@ -16,6 +16,7 @@ public sealed interface Response
                 Response.TopologyResult,
                 Response.NodeStatus,
                 Response.Done,
+                SurveyResponse,
                 ControllerResponse,
                 Response.NodeDescription,
                 Response.PieceResult,

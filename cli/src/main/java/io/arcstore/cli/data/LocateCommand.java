@@ -3,8 +3,10 @@ package io.arcstore.cli.data;
 import io.arcstore.cli.Table;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.Location;
+import io.arcstore.model.Stripe;
 import io.arcstore.server.gateway.json.ResultFields;
 import java.util.Objects;
+import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;
@@ -18,13 +20,30 @@ public final class LocateCommand extends ClientCommand {
     @Override
     int runCommand(ArcstoreClient client) {
         Location location = client.locate(coordinate);
-        Table table = new Table("ARC", "LEADER", "OWNERS");
+        Table table = new Table("ARC", "LEADER", "OWNERS", "PIECE");
         location.arcs()
                 .forEach(arc -> table.addRow(
-                        arc.id(), Objects.requireNonNullElse(arc.leader(), "-"), String.join(",", arc.owners())));
+                        arc.id(),
+                        Objects.requireNonNullElse(arc.leader(), "-"),
+                        String.join(",", arc.owners()),
+                        describePiece(arc.piece())));
         output.printResult(
                 writer -> ResultFields.addLocation(writer, location),
                 () -> "Epoch " + location.epoch() + "\n\n" + table);
         return ExitCode.OK;
+    }
+
+    private static String describePiece(Location.Piece piece) {
+        StringJoiner parts = new StringJoiner(", ").setEmptyValue("all");
+        if (piece.stripe() instanceof Stripe stripe) {
+            parts.add("stripe " + stripe.index() + "/" + stripe.count());
+        }
+        if (piece.start() != null) {
+            parts.add("starts " + piece.start());
+        }
+        if (piece.end() != null) {
+            parts.add("ends " + piece.end());
+        }
+        return parts.toString();
     }
 }

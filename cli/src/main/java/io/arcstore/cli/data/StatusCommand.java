@@ -5,6 +5,9 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.Member;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.server.gateway.json.ResultFields;
 import io.arcstore.server.gateway.json.StatusSummary;
 import java.util.StringJoiner;
@@ -69,7 +72,25 @@ public final class StatusCommand extends ClientCommand {
                     node.getCounters().getOrDefault("reads", 0L),
                     node.getCounters().getOrDefault("writes", 0L));
         }
-        return lines + "\n\n" + table;
+        return lines + "\n\n" + table + formatRoots(status.roots(), status.topology());
+    }
+
+    private static String formatRoots(ControllerResponse.RootRanking roots, Topology topology) {
+        Table hottest = new Table("HOTTEST ROOT", "WRITES/S", "ARCS");
+        roots.hottest()
+                .forEach(hot -> hottest.addRow(
+                        PositionCodec.decode(hot.root()),
+                        Math.round(hot.writesPerSecond()),
+                        topology.countArcs(hot.root())));
+        Table largest = new Table("LARGEST ROOT", "DOCUMENTS", "BYTES", "ARCS");
+        roots.largest()
+                .forEach(large -> largest.addRow(
+                        PositionCodec.decode(large.root()),
+                        large.usage().documentCount(),
+                        large.usage().byteCount(),
+                        topology.countArcs(large.root())));
+        return (roots.hottest().isEmpty() ? "" : "\n\n" + hottest)
+                + (roots.largest().isEmpty() ? "" : "\n\n" + largest);
     }
 
     private static String describeState(NodeReport node) {

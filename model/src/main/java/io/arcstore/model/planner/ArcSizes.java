@@ -60,6 +60,6 @@ final class ArcSizes {
     }
 
     static boolean isPiece(Arc arc) {
-        return HashRanges.findSplitRoot(arc.extent()).isPresent();
+        return HashRanges.findBoundaryInsideRoot(arc.extent()).isPresent();
     }
 }

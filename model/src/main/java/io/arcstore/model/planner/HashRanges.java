@@ -3,10 +3,10 @@ package io.arcstore.model.planner;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /** Measures extents as fractions of the space of root hashes. */
-final class HashRanges {
+public final class HashRanges {
     /** The number of leading hash bits that a {@code double} represents exactly. */
     private static final int FRACTION_BITS = 53;
 
@@ -23,18 +23,16 @@ final class HashRanges {
         return Position.fromHash((long) Math.scalb(fraction, FRACTION_BITS) << (Long.SIZE - FRACTION_BITS));
     }
 
-    static double getWidth(Extent extent) {
+    public static double getWidth(Extent extent) {
         return toFraction(extent.interval().end())
                 - toFraction(extent.interval().start());
     }
 
-    /** Returns the hash of the root inside which {@code extent} starts or, failing that, ends. */
-    static OptionalLong findSplitRoot(Extent extent) {
+    /** Returns the start of {@code extent} if it is inside a root or, failing that, its end. */
+    public static Optional<Position> findBoundaryInsideRoot(Extent extent) {
         Interval interval = extent.interval();
-        if (isInsideRoot(interval.start())) {
-            return OptionalLong.of(interval.start().getRootHash());
-        }
-        return isInsideRoot(interval.end()) ? OptionalLong.of(interval.end().getRootHash()) : OptionalLong.empty();
+        return Optional.of(isInsideRoot(interval.start()) ? interval.start() : interval.end())
+                .filter(HashRanges::isInsideRoot);
     }
 
     private static boolean isInsideRoot(Position boundary) {

@@ -81,7 +81,7 @@ final class HotspotSpreader {
     private int[] getRootCounts(PlannedArc arc) {
         return arc.splitRoot.isEmpty()
                 ? pieceCounts
-                : pieceCountsByRoot.computeIfAbsent(arc.splitRoot.getAsLong(), root -> new int[pieceCounts.length]);
+                : pieceCountsByRoot.computeIfAbsent(arc.splitRoot.get(), root -> new int[pieceCounts.length]);
     }
 
     private void countReplica(PlannedArc arc, PlannedNode owner, int sign) {

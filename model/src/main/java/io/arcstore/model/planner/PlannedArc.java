@@ -2,16 +2,17 @@ package io.arcstore.model.planner;
 
 import io.arcstore.model.Extent;
 import io.arcstore.model.Placement;
+import io.arcstore.model.Position;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /** The mutable state of one arc during planning. Only {@link Layout} changes its owners. */
 final class PlannedArc {
     final Placement placement;
     final ArcLoad load;
     /** The hash of the root of which this arc holds only a piece. */
-    final OptionalLong splitRoot;
+    final Optional<Long> splitRoot;
     /** The size for balancing, in bytes: see {@link ArcSizes}. */
     final double size;
 
@@ -21,7 +22,8 @@ final class PlannedArc {
     PlannedArc(Placement placement, ArcLoad load, double size, Copyset copyset, PlannedNode leader) {
         this.placement = placement;
         this.load = load;
-        this.splitRoot = HashRanges.findSplitRoot(placement.arc().extent());
+        this.splitRoot =
+                HashRanges.findBoundaryInsideRoot(placement.arc().extent()).map(Position::getRootHash);
         this.size = size;
         this.copyset = copyset;
         this.leader = leader;

@@ -1,14 +1,11 @@
 package io.arcstore.node.controller;
 
-import io.arcstore.model.Position;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
-import io.arcstore.node.port.StoreSnapshot;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -47,10 +44,4 @@ public interface ControllerHost {
 
     /** Runs a pure, slow computation on a worker thread. */
     <T> void compute(Supplier<T> task, Consumer<T> callback);
-
-    /** Returns a reader of the documents of this node for background scans. The caller closes it. */
-    StoreSnapshot openSnapshot();
-
-    /** Returns a random sample of the positions that this node has recently applied writes to in an arc, oldest first. */
-    List<Position> getRecentWritePositions(long arcId);
 }

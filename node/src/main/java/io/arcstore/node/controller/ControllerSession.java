@@ -18,6 +18,7 @@ final class ControllerSession {
     private final ReportTable reports;
     private final DrainProtocol drainProtocol;
     private final Rebalancer rebalancer;
+    private final SplitOrders splitOrders;
     private final PlanPreviews previews;
     private final MemberCleanup cleanup;
     private long lastTickNanos;
@@ -28,6 +29,7 @@ final class ControllerSession {
         reports = new ReportTable(host);
         drainProtocol = new DrainProtocol(host, writer);
         rebalancer = new Rebalancer(host, reports);
+        splitOrders = new SplitOrders(host, reports);
         previews = new PlanPreviews(host, writer, reports);
         cleanup = new MemberCleanup(reports);
         lastTickNanos = host.getScheduler().getNanos();
@@ -53,6 +55,8 @@ final class ControllerSession {
             case ControllerRequest.Drain drain -> drainProtocol.drain(drain, responder);
             case ControllerRequest.Resume resume -> drainProtocol.resume(resume.epoch(), responder);
             case ControllerRequest.AwaitFences await -> drainProtocol.awaitFences(await.epoch(), responder);
+            case ControllerRequest.SplitRoot split -> responder.accept(splitOrders.advanceRequest(split));
+            case ControllerRequest.RankRoots _ -> responder.accept(splitOrders.rankRoots());
             case ControllerRequest.ConfirmTopology _ ->
                 throw new IllegalArgumentException("the node, not its controller, answers " + request);
         }
@@ -74,6 +78,7 @@ final class ControllerSession {
         drainProtocol.orderRemainingFences(draft);
         reports.foldDescriptors(draft);
         cleanup.supersedeMovesToDownNodes(draft);
+        splitOrders.addOrders(draft);
         rebalancer.addOrders(draft);
         cleanup.banEmptyLeavingNodes(draft);
         writer.commitIfChanged(draft);

@@ -8,6 +8,7 @@ import io.arcstore.model.Split;
 import io.arcstore.model.Stripe;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the extents into which a split divides an arc, lowest first. A split that does not fit yields the arc's own. */
@@ -44,11 +45,12 @@ final class SplitExtents {
         Interval whole = extent.interval();
         Interval collection = getStripedCollection(extent, split);
         int collectionLength = split.collection().bytes().length;
-        Position tailStart = lastPosition == null
+        // In an empty arc that starts at a child, that child stays with the arc, which must keep some extent.
+        Position last = Objects.requireNonNullElse(lastPosition, collection.start());
+        int childEnd = PositionCodec.findSegmentEnd(last.bytes(), collectionLength);
+        Position tailStart = childEnd < 0 || collection.isEmpty()
                 ? collection.start()
-                : lastPosition
-                        .getPrefix(PositionCodec.findSegmentEnd(lastPosition.bytes(), collectionLength))
-                        .getSubtreeEnd();
+                : last.getPrefix(childEnd).getSubtreeEnd();
         Interval tail = new Interval(tailStart, collection.end());
         if (extent.stripe() != null || tail.isEmpty() || !whole.start().isBefore(tailStart)) {
             return List.of(extent);

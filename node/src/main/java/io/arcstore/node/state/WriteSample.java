@@ -23,6 +23,10 @@ public final class WriteSample {
         return List.copyOf(positions);
     }
 
+    public void clearPositions() {
+        positions.clear();
+    }
+
     void add(Position position) {
         if (mutationCount++ % SAMPLING_INTERVAL == 0) {
             if (positions.size() == CAPACITY) {

@@ -2,14 +2,12 @@ package io.arcstore.node.topology;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Position;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.Controller;
 import io.arcstore.node.controller.ControllerHost;
 import io.arcstore.node.controller.StatusReporter;
 import io.arcstore.node.core.NodeContext;
-import io.arcstore.node.port.StoreSnapshot;
 import io.arcstore.node.read.ReadBarrier;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ArcReplica;
@@ -21,7 +19,6 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.Entry;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -153,18 +150,6 @@ public final class ControllerGateway implements ControllerHost {
     @Override
     public <T> void compute(Supplier<T> task, Consumer<T> callback) {
         context.store().readSnapshot(view -> task.get(), callback);
-    }
-
-    @Override
-    public StoreSnapshot openSnapshot() {
-        return context.store().openSnapshot();
-    }
-
-    @Override
-    public List<Position> getRecentWritePositions(long arcId) {
-        ArcReplica replica = replicas.find(arcId);
-        ArcStateMachine machine = replica == null ? null : replica.findMachine();
-        return machine == null ? List.of() : machine.getWriteSample().getPositions();
     }
 
     private Response createNotLeader() {

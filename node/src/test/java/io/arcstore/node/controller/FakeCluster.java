@@ -13,7 +13,6 @@ import io.arcstore.model.Position;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
-import io.arcstore.node.port.StoreSnapshot;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
@@ -303,16 +302,6 @@ final class FakeCluster implements Scheduler {
         @Override
         public <T> void compute(Supplier<T> task, Consumer<T> callback) {
             schedule(3 * STEP_NANOS, () -> callback.accept(task.get()));
-        }
-
-        @Override
-        public StoreSnapshot openSnapshot() {
-            throw new UnsupportedOperationException("a fake arc holds no documents");
-        }
-
-        @Override
-        public List<Position> getRecentWritePositions(long arcId) {
-            return List.of();
         }
 
         private void timeOut(long timeoutNanos, Consumer<Response> callback) {

@@ -4,11 +4,15 @@ import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.Location;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.Member;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.Stripe;
 import io.arcstore.model.Usage;
 import io.arcstore.model.json.JsonWriter;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.Page;
+import java.util.Objects;
 
 /** Adds the fields of a result to a JSON object. */
 public final class ResultFields {
@@ -31,13 +35,19 @@ public final class ResultFields {
     }
 
     public static void addLocation(JsonWriter writer, Location location) {
-        writer.addLong("epoch", location.epoch())
-                .addObjects(
-                        "arcs",
-                        location.arcs(),
-                        arc -> writer.addLong("id", arc.id())
-                                .addString("leader", arc.leader())
-                                .addStrings("owners", arc.owners()));
+        writer.addLong("epoch", location.epoch()).addObjects("arcs", location.arcs(), arc -> addArc(writer, arc));
+    }
+
+    private static void addArc(JsonWriter writer, Location.ArcLocation arc) {
+        Location.Piece piece = arc.piece();
+        writer.addLong("id", arc.id())
+                .addString("leader", arc.leader())
+                .addStrings("owners", arc.owners())
+                .addString("start", Objects.toString(piece.start(), null))
+                .addString("end", Objects.toString(piece.end(), null));
+        if (piece.stripe() instanceof Stripe stripe) {
+            writer.addLong("stripe_index", stripe.index()).addLong("stripe_count", stripe.count());
+        }
     }
 
     public static void addStatus(JsonWriter writer, ClusterStatus status) {
@@ -52,9 +62,25 @@ public final class ResultFields {
                         summary.resumeBlockers(),
                         blocker -> writer.addString("node", blocker.node()).addString("reason", blocker.reason()))
                 .addObjects(
+                        "hottest_roots",
+                        status.roots().hottest(),
+                        hot -> addRoot(writer, status, hot.root())
+                                .addLong("writes_per_second", Math.round(hot.writesPerSecond())))
+                .addObjects(
+                        "largest_roots",
+                        status.roots().largest(),
+                        large -> addRoot(writer, status, large.root())
+                                .addLong("document_count", large.usage().documentCount())
+                                .addLong("stored_bytes", large.usage().byteCount()))
+                .addObjects(
                         "waiting_arcs",
                         summary.awaitedNodesByArc().entrySet(),
                         arc -> writer.addLong("id", arc.getKey()).addStrings("awaited_nodes", arc.getValue()));
+    }
+
+    private static JsonWriter addRoot(JsonWriter writer, ClusterStatus status, Position root) {
+        return writer.addString("root", PositionCodec.decode(root).toString())
+                .addLong("arc_count", status.topology().countArcs(root));
     }
 
     private static void addNode(JsonWriter writer, NodeReport node, Backlog backlog) {

@@ -1,0 +1,35 @@
+package io.arcstore.node.split;
+
+import io.arcstore.model.Topology;
+import io.arcstore.model.Usage;
+
+/** The size above which a root, or a piece of one, is split. */
+record SizeLimit(long maxBytes, double maxPaddedBytes) {
+    /** Copying, compacting and scanning cost time per document, so small documents count as this large. */
+    private static final long MIN_DOCUMENT_BYTES = 256;
+    /** A smaller root never loses its locality because of its size, however empty the cluster is. */
+    private static final long MIN_SPLIT_BYTES = 256 << 20;
+
+    private static final double MEAN_ARC_RATIO = 2;
+
+    /** Where every node holds every arc, a split spreads nothing, and only the maximum size of an arc applies. */
+    static SizeLimit create(Topology topology, double meanPaddedArcBytes) {
+        boolean canSpread =
+                topology.getCluster().members().size() > topology.getSettings().replicationFactor();
+        return new SizeLimit(
+                topology.getSettings().maxArcBytes(),
+                canSpread
+                        ? Math.max((double) MIN_SPLIT_BYTES, MEAN_ARC_RATIO * meanPaddedArcBytes)
+                        : Double.POSITIVE_INFINITY);
+    }
+
+    static long getPaddedBytes(Usage usage) {
+        return Math.max(usage.byteCount(), MIN_DOCUMENT_BYTES * usage.documentCount());
+    }
+
+    /** Returns {@code usage} as a multiple of the limit. */
+    double computeFillRatio(Usage usage) {
+        return Math.max(
+                (double) usage.byteCount() / (double) maxBytes, (double) getPaddedBytes(usage) / maxPaddedBytes);
+    }
+}

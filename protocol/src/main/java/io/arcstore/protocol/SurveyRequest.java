@@ -1,0 +1,12 @@
+package io.arcstore.protocol;
+
+/** A request of the controller to an owner of an arc, for the data from which it chooses splits inside roots. */
+public sealed interface SurveyRequest extends Request {
+    long arcId();
+
+    /** Asks for a {@link SurveyResponse.WriteSurvey}, which costs at most one seek. */
+    record SurveyWrites(long arcId) implements SurveyRequest {}
+
+    /** Asks for a {@link SurveyResponse.SizeSurvey}, which scans the whole arc. */
+    record SurveySize(long arcId) implements SurveyRequest {}
+}

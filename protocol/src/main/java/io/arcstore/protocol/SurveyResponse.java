@@ -1,0 +1,31 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Position;
+import io.arcstore.model.Usage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An answer to a {@link SurveyRequest}. */
+public sealed interface SurveyResponse extends Response {
+    /**
+     * A sample of the positions that an arc has recently written.
+     *
+     * @param collection the deepest ancestor of a large part of {@code positions}, or null if there is none
+     * @param lastPosition the highest stored position of the arc below {@code collection}
+     */
+    record WriteSurvey(
+            Arc arc,
+            List<Position> positions,
+            @Nullable Position collection,
+            @Nullable Position lastPosition) implements SurveyResponse {}
+
+    /**
+     * The largest root of an arc, or null if the arc is empty.
+     *
+     * @param rootUsage the part of {@code root} that is in the arc
+     * @param positions ascending positions of {@code root}, at about equal distances in size
+     */
+    record SizeSurvey(Arc arc, @Nullable Position root, Usage rootUsage, List<Position> positions)
+            implements SurveyResponse {}
+}
