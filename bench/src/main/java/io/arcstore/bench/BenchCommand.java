@@ -44,6 +44,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private BenchSettings settings = new BenchSettings();
 
+    @Mixin
+    private GiantSellerSettings giantSeller = new GiantSellerSettings();
+
     @Option(
             names = "--peer",
             paramLabel = "DIRECTORY",
@@ -68,6 +71,15 @@ public final class BenchCommand implements Callable<Integer> {
         ReadGuarantee guarantee;
         try {
             settings.validate();
+            giantSeller.validate();
+            if (giantSeller.orderCount > 0
+                    && (peerDirectory != null
+                            || settings.findsMaxRate
+                            || settings.skipsLoad
+                            || settings.getShard().count() > 1)) {
+                throw new IllegalArgumentException(
+                        "--giant-seller cannot be combined with --peer, --find-max-rate, --skip-load or --shard");
+            }
             BenchSettings.requireRange("--io-threads", ioThreadCount, 1, 256);
             if (cluster.getSelectorCount() + (peerDirectory == null ? 0 : 1) > 1) {
                 throw new IllegalArgumentException("--directory, --seeds and --peer are mutually exclusive");
@@ -78,15 +90,26 @@ public final class BenchCommand implements Callable<Integer> {
         }
         try (Driver driver =
                 peerDirectory == null ? openArcstore() : openPeer(Peer.readFrom(peerDirectory), guarantee)) {
+            if (giantSeller.orderCount > 0 && driver instanceof ArcstoreDriver arcstore) {
+                GiantSellerReport report = new GiantSellerScenario(
+                                arcstore, settings, giantSeller, commandLine.getErr())
+                        .run(cluster::measureDiskBytes);
+                return printReport(report, report.toText(), report.wrongAnswerCount());
+            }
             Report report = new Benchmark(driver, settings, commandLine.getErr()).run();
-            PrintWriter output = commandLine.getOut();
-            output.print(printsJson ? report.toJson() + System.lineSeparator() : report.toText());
-            output.flush();
-            return report.wrongAnswerCount() == 0 ? 0 : 1;
+            return printReport(report, report.toText(), report.wrongAnswerCount());
         } catch (BenchException | ArcstoreException | JacksonException | IOException | SQLException failure) {
             commandLine.getErr().println(failure.getMessage());
             return 1;
         }
+    }
+
+    /** Returns the exit code. */
+    private int printReport(Object report, String text, long wrongAnswerCount) {
+        PrintWriter output = spec.commandLine().getOut();
+        output.print(printsJson ? Report.toJson(report) + System.lineSeparator() : text);
+        output.flush();
+        return wrongAnswerCount == 0 ? 0 : 1;
     }
 
     private Driver openArcstore() {

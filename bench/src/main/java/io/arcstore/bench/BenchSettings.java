@@ -98,6 +98,18 @@ public final class BenchSettings {
         getVerification();
     }
 
+    /** Returns the settings of another trial on the same data. */
+    BenchSettings deriveTrial(int trialSeconds, Mix trialMix, double trialTopSellerShare) {
+        var derived = new BenchSettings();
+        derived.durationSeconds = trialSeconds;
+        derived.warmupSeconds = warmupSeconds;
+        derived.windowSeconds = windowSeconds;
+        derived.shard = shard;
+        derived.mix = toChoice(trialMix);
+        derived.topSellerShare = trialTopSellerShare;
+        return derived;
+    }
+
     Dataset getDataset() {
         boolean hasRandomOrderIds = parseChoice("--order-ids", orderIds, OrderIds.class) == OrderIds.RANDOM;
         return new Dataset(seed, shopperCount, topSellerOrderCount, hasRandomOrderIds);
@@ -118,12 +130,16 @@ public final class BenchSettings {
     /** Returns the constant whose name is {@code value} in upper case with underscores. */
     static <E extends Enum<E>> E parseChoice(String option, String value, Class<E> type) {
         var names = Arrays.stream(type.getEnumConstants())
-                .map(constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+                .map(BenchSettings::toChoice)
                 .toList();
         if (!names.contains(value)) {
             throw new IllegalArgumentException(option + " must be one of " + names + ", got " + value);
         }
         return type.getEnumConstants()[names.indexOf(value)];
+    }
+
+    private static String toChoice(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     static void requireRange(String option, Number value, int minimum, int maximum) {

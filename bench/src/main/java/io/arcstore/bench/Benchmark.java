@@ -2,16 +2,12 @@ package io.arcstore.bench;
 
 import io.arcstore.bench.Report.Measurement;
 import io.arcstore.bench.Report.SearchStep;
-import io.arcstore.bench.check.Checker;
 import io.arcstore.bench.driver.ArcstoreDriver;
 import io.arcstore.bench.driver.Driver;
-import io.arcstore.bench.workload.Dataset;
-import io.arcstore.bench.workload.Documents;
 import io.arcstore.bench.workload.Mix;
 import io.arcstore.bench.workload.Root;
 import io.arcstore.client.ArcstoreClient;
 import java.io.PrintWriter;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -36,12 +32,7 @@ public final class Benchmark {
         this.progress = new PrintWriter(progress, true);
         this.runner = new BulkRunner(this.progress);
         this.random = new SplittableRandom(settings.seed);
-        Dataset dataset = settings.getDataset();
-        var documents = new Documents(dataset);
-        // A run lasts at least one second, so the next run has a higher id.
-        long runId = Instant.now().getEpochSecond();
-        var checker = new Checker(dataset, documents, settings.getShard(), runId, !settings.skipsLoad);
-        this.marketplace = new Marketplace(dataset, documents, checker, driver, new Problems(this.progress));
+        this.marketplace = Marketplace.create(driver, settings, this.progress);
     }
 
     /**

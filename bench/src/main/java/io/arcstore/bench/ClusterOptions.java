@@ -1,6 +1,7 @@
 package io.arcstore.bench;
 
 import io.arcstore.client.ClientOptions;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,6 +55,26 @@ final class ClusterOptions {
                 .valueStream()
                 .filter(node -> node.path("pid").isIntegralNumber())
                 .flatMap(node -> ProcessHandle.of(node.path("pid").asLong()).stream());
+    }
+
+    /** Returns the size of the data directories of a local cluster, or 0 for another. */
+    long measureDiskBytes() {
+        return isLocal()
+                ? readClusterFile()
+                        .path("nodes")
+                        .valueStream()
+                        .mapToLong(node -> measureSize(
+                                new File(node.required("data_directory").asString())))
+                        .sum()
+                : 0;
+    }
+
+    /** Unlike {@link Files#walk}, this tolerates files that a node deletes meanwhile. */
+    private static long measureSize(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(ClusterOptions::measureSize).sum();
     }
 
     private JsonNode readClusterFile() {

@@ -12,6 +12,8 @@ import io.arcstore.bench.workload.Documents;
 import io.arcstore.bench.workload.Keys;
 import io.arcstore.bench.workload.Request;
 import io.arcstore.bench.workload.Root;
+import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,15 @@ record Marketplace(Dataset dataset, Documents documents, Checker checker, Driver
     /** Three of four cart removals are checkouts. */
     private static final int CART_REMOVALS_PER_DELETE = 4;
 
+    static Marketplace create(Driver driver, BenchSettings settings, PrintWriter progress) {
+        Dataset dataset = settings.getDataset();
+        var documents = new Documents(dataset);
+        // A run lasts at least one second, so the next run has a higher id.
+        long runId = Instant.now().getEpochSecond();
+        var checker = new Checker(dataset, documents, settings.getShard(), runId, !settings.skipsLoad);
+        return new Marketplace(dataset, documents, checker, driver, new Problems(progress));
+    }
+
     Call send(Request request) {
         Root root = request.root();
         return switch (request.action()) {
@@ -39,12 +50,10 @@ record Marketplace(Dataset dataset, Documents documents, Checker checker, Driver
 
     Call readPage(Root root) {
         PageExpectation expected = checker.beginPageRead(root);
-        return new Call(
-                root.isSeller() ? Operation.SELLER_PAGE : Operation.SHOPPER_PAGE,
-                driver.readPage(root).thenApply(page -> {
-                    problems.runCheck(() -> checker.verifyPage(expected, page.documents()));
-                    return page.nodeCount();
-                }));
+        return new Call(Operation.forPage(root), driver.readPage(root).thenApply(page -> {
+            problems.runCheck(() -> checker.verifyPage(expected, page.documents()));
+            return page.nodeCount();
+        }));
     }
 
     Document createOrder(Root root, long revision) {

@@ -1,11 +1,13 @@
 package io.arcstore.bench;
 
 import io.arcstore.bench.workload.Request;
+import io.arcstore.bench.workload.Root;
 
 /** The units in which latency is reported. */
 enum Operation {
     SHOPPER_PAGE,
     SELLER_PAGE,
+    TOP_SELLER_PAGE,
     NEW_ORDER,
     CART_PUT,
     CART_DELETE,
@@ -15,14 +17,18 @@ enum Operation {
     /** A cart update counts as a put unless the cart's state makes it a removal when it is sent. */
     static Operation forRequest(Request request) {
         return switch (request.action()) {
-            case READ_PAGE -> request.root().isSeller() ? SELLER_PAGE : SHOPPER_PAGE;
+            case READ_PAGE -> forPage(request.root());
             case PLACE_ORDER -> NEW_ORDER;
             case UPDATE_CART -> CART_PUT;
             case PATCH_PROFILE -> PROFILE_PATCH;
         };
     }
 
+    static Operation forPage(Root root) {
+        return root.equals(Root.TOP_SELLER) ? TOP_SELLER_PAGE : root.isSeller() ? SELLER_PAGE : SHOPPER_PAGE;
+    }
+
     boolean isWrite() {
-        return this != SHOPPER_PAGE && this != SELLER_PAGE;
+        return this != SHOPPER_PAGE && this != SELLER_PAGE && this != TOP_SELLER_PAGE;
     }
 }

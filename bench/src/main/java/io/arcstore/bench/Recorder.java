@@ -29,6 +29,7 @@ final class Recorder {
     final LongAdder completedWriteCount = new LongAdder();
     final LongAdder failedCount = new LongAdder();
     final Latencies writes = new Latencies();
+    final Latencies sellerPages = new Latencies();
     /** From the scheduled time to the send. It is part of every latency, and shows an overloaded generator. */
     final Latencies sendDelays = new Latencies();
 
@@ -59,6 +60,8 @@ final class Recorder {
         getLatencies(operation).recordScheduled();
         if (operation.isWrite()) {
             writes.recordScheduled();
+        } else if (operation != Operation.SHOPPER_PAGE) {
+            sellerPages.recordScheduled();
         }
     }
 
@@ -71,7 +74,8 @@ final class Recorder {
         getLatencies(operation).recordSuccess(latencyNanos);
         if (operation.isWrite()) {
             writes.recordSuccess(latencyNanos);
-        } else if (operation == Operation.SELLER_PAGE) {
+        } else if (operation != Operation.SHOPPER_PAGE) {
+            sellerPages.recordSuccess(latencyNanos);
             sellerPageNodeCount.add(nodeCount);
         } else {
             shopperPageNodeCount.add(nodeCount);
@@ -102,7 +106,7 @@ final class Recorder {
 
     Report.Locality summarizeLocality() {
         long shopperPageCount = getLatencies(Operation.SHOPPER_PAGE).summarize().getSuccessCount();
-        long sellerPageCount = getLatencies(Operation.SELLER_PAGE).summarize().getSuccessCount();
+        long sellerPageCount = sellerPages.summarize().getSuccessCount();
         return new Report.Locality(
                 shopperPageNodeCount.doubleValue() / Math.max(1, shopperPageCount),
                 sellerPageNodeCount.doubleValue() / Math.max(1, sellerPageCount),

@@ -85,7 +85,7 @@ public record Report(
                     usage,
                     recorder.getLatencies(Operation.SHOPPER_PAGE).summarize().p99Ms,
                     getWorstP99Ms(windows, Window::shopperPage),
-                    recorder.getLatencies(Operation.SELLER_PAGE).summarize().p99Ms,
+                    recorder.sellerPages.summarize().p99Ms,
                     getWorstP99Ms(windows, Window::sellerPage),
                     recorder.writes.summarize().p99Ms,
                     recorder.sendDelays.summarize().p99Ms,
@@ -105,10 +105,14 @@ public record Report(
     }
 
     public String toJson() {
+        return toJson(this);
+    }
+
+    static String toJson(Object report) {
         return JsonMapper.builder()
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .build()
-                .writeValueAsString(this);
+                .writeValueAsString(report);
     }
 
     /** Returns the tables that {@code arcstore bench} prints, ending in a line separator. */

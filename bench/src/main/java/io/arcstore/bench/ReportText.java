@@ -26,13 +26,13 @@ final class ReportText {
         return text.toString();
     }
 
-    private static void appendHeader(Formatter text, String title) {
+    static void appendHeader(Formatter text, String title) {
         text.format(
                 "%n%-22s %12s %9s %9s %9s %9s %9s%n",
                 title, "count", "errors", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
     }
 
-    private static void appendRow(Formatter text, String label, Latency latency) {
+    static void appendRow(Formatter text, String label, Latency latency) {
         if (latency.count() > 0) {
             text.format(
                     "%-22s %,12d %,9d %9.2f %9.2f %9.2f %9.2f%n",

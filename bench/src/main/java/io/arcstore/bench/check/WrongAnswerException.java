@@ -7,7 +7,7 @@ import io.arcstore.bench.workload.Root;
 public final class WrongAnswerException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    WrongAnswerException(Root root, long key, String problem) {
+    public WrongAnswerException(Root root, long key, String problem) {
         super(root + "/" + Keys.toPath(key) + " " + problem, null, false, false);
     }
 }

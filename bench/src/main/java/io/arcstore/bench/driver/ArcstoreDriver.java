@@ -53,6 +53,14 @@ public final class ArcstoreDriver implements Driver {
         return cpuNanos;
     }
 
+    public ArcstoreClient getClient() {
+        return client;
+    }
+
+    public String toCoordinate(Root root) {
+        return prefix + root;
+    }
+
     @Override
     public String getName() {
         return "arcstore";

@@ -1,7 +1,5 @@
 package io.arcstore.cli.admin;
 
-import java.io.IOException;
-
 import io.arcstore.cli.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.options.ClusterOptions;
@@ -13,6 +11,7 @@ import io.arcstore.model.RootDepths;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
