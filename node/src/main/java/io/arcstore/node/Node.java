@@ -271,8 +271,10 @@ public final class Node implements NodeEndpoint {
     }
 
     private void sendHeartbeats() {
-        NodeHealth health =
-                new NodeHealth(context.log().isStalled(), context.log().isDiskFull(), isStopping);
+        NodeHealth health = new NodeHealth(
+                context.log().isStalled() || context.store().isStalled(),
+                context.log().isDiskFull(),
+                isStopping);
         if (!health.equals(context.peers().getOwnHealth())) {
             replicas.getAll().forEach(ArcReplica::markDirty);
         }

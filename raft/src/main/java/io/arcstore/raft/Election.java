@@ -19,7 +19,7 @@ final class Election {
     private static final long COMPLETION_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     /** How many rounds a replica without a seat leaves to the voters when these can elect a leader by themselves. */
     private static final int NON_VOTER_DEFERRED_ROUNDS = 3;
-    /** The least increase of the term when all voters have restarted, so that no forgotten term is used twice. */
+    /** The least increase of the term when restarted nodes vote, so that no forgotten term is used twice. */
     private static final long RECOVERY_TERM_GAP = 1L << 24;
 
     /** How far a vote may be above the stored term, so that the next recovery's term exceeds every term that had a leader. */
@@ -180,19 +180,17 @@ final class Election {
             return;
         }
         if (counted.request.isPreVote()) {
-            if (outcome == Outcome.ALL_NODES) {
+            if (outcome != Outcome.QUORUM) {
                 startRound(
                         replica.getTerm() + host.getRandom().nextLong(RECOVERY_TERM_GAP, 2 * RECOVERY_TERM_GAP),
                         false,
                         true);
-            } else if (outcome == Outcome.SURVIVORS
-                    || replica.isVoter()
-                    || failedRoundCount > NON_VOTER_DEFERRED_ROUNDS) {
+            } else if (replica.isVoter() || failedRoundCount > NON_VOTER_DEFERRED_ROUNDS) {
                 startRound(replica.getTerm() + 1, false, false);
             }
         } else if (outcome == Outcome.QUORUM) {
             replica.becomeLeader(null);
-        } else if (outcome == Outcome.SURVIVORS) {
+        } else if (counted.hasTermGap && outcome == Outcome.SURVIVORS) {
             replica.becomeLeader(counted.ballot.replaceTokens(membership, false));
         } else if (counted.hasTermGap && (areNodesConfirmed || hasLostNodes)) {
             replica.becomeLeader(counted.ballot.replaceTokens(membership, hasLostNodes));

@@ -40,10 +40,10 @@ public final class CrossArcService {
             case PieceRequest.ReadPiece read -> pieceReader.onRead(read, responder);
             case PieceRequest.PreparePiece(long arcId, Extent extent, TransactionId id, List<Mutation> mutations) ->
                 participant.proposeStep(
-                        arcId, id.root(), new Command.PrepareTransaction(id, extent, mutations), responder);
+                        arcId, id.root(), request, new Command.PrepareTransaction(id, extent, mutations), responder);
             case PieceRequest.FinishPiece(long arcId, Extent extent, TransactionId id, long version) ->
                 participant.proposeStep(
-                        arcId, id.root(), new Command.FinishTransaction(id, extent, version), responder);
+                        arcId, id.root(), request, new Command.FinishTransaction(id, extent, version), responder);
         }
     }
 

@@ -7,6 +7,7 @@ import io.arcstore.node.replica.Refusals;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Response;
 import java.util.function.Consumer;
 
@@ -20,10 +21,10 @@ final class Participant {
         this.refusals = new Refusals(context, replicas);
     }
 
-    void proposeStep(long arcId, Position root, Command command, Consumer<Response> responder) {
+    void proposeStep(long arcId, Position root, PieceRequest request, Command command, Consumer<Response> responder) {
         ArcReplica replica = replicas.find(arcId);
         if (replica == null || !replica.getRaft().canPropose()) {
-            responder.accept(refusals.createNotOwner(arcId, root, "does not lead"));
+            refusals.relayOrRefuse(arcId, root, request, responder);
             return;
         }
         replica.propose(

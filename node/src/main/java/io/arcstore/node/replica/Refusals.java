@@ -9,14 +9,19 @@ import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds refusals that tell the caller where to go next. */
 public final class Refusals {
+    private static final long RELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final NodeContext context;
     private final ReplicaSet replicas;
 
@@ -35,6 +40,20 @@ public final class Refusals {
         return code == ErrorCode.OVERLOADED
                 ? createOverloaded(arcId)
                 : create(arcId, root, new Outcome.Refused(code, message, false));
+    }
+
+    /**
+     * Passes a request of another node on to the leader of the arc, or refuses it if none is reachable. The sender may
+     * be cut off from that leader although both reach this node. Terms increase along a chain of relays, so it ends.
+     */
+    public void relayOrRefuse(long arcId, @Nullable Position root, Request request, Consumer<Response> responder) {
+        ArcReplica replica = replicas.find(arcId);
+        String leaderId = replica == null || replica.getRaft().isLeader() ? null : findLiveLeader(replica);
+        if (leaderId == null) {
+            responder.accept(createNotOwner(arcId, root, "does not lead"));
+        } else {
+            context.calls().call(leaderId, request, RELAY_TIMEOUT_NANOS, responder);
+        }
     }
 
     public Response.Refusal createOverloaded(long arcId) {

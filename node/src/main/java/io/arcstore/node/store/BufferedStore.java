@@ -42,10 +42,14 @@ public final class BufferedStore {
     public static final long MAX_SCAN_BYTES = Limits.MAX_REPLY_BYTES - Limits.MAX_DOCUMENT_BYTES;
 
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** Longer than the write stalls of a healthy store under load, which must not move leaderships. */
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private static final long BATCH_BYTES = 1 << 20;
     private static final int ROOT_BUCKET_COUNT = 1 << 15;
 
     private final DocumentStore store;
+    private final Scheduler scheduler;
     private final RootCache cache;
     private final long maxUnwrittenBytes;
     private final DeferredTask submitTask;
@@ -55,6 +59,7 @@ public final class BufferedStore {
     private final Deque<Batch> unwrittenBatches = new ArrayDeque<>();
     private Batch openBatch = new Batch(1);
     private long unwrittenBytes;
+    private long lastProgressNanos;
     private long lastCacheId;
 
     private static final class Batch {
@@ -73,6 +78,7 @@ public final class BufferedStore {
 
     public BufferedStore(DocumentStore store, Scheduler scheduler, NodeOptions options) {
         this.store = store;
+        this.scheduler = scheduler;
         this.cache = new RootCache(options.cacheBytes());
         this.maxUnwrittenBytes = Math.max(4 * BATCH_BYTES, options.retainedLogBytes() / 4);
         this.submitTask = new DeferredTask(scheduler, BATCH_DELAY_NANOS, this::submit);
@@ -136,6 +142,10 @@ public final class BufferedStore {
     /** Returns whether the unwritten bytes exceed {@code shareOfLimit} of their limit, so that the caller should wait. */
     public boolean isBackedUp(double shareOfLimit) {
         return unwrittenBytes > shareOfLimit * maxUnwrittenBytes;
+    }
+
+    public boolean isStalled() {
+        return !unwrittenBatches.isEmpty() && scheduler.getNanos() - lastProgressNanos > STALL_NANOS;
     }
 
     /** Runs {@code task} once every change so far has been written, which may be at once. */
@@ -233,9 +243,13 @@ public final class BufferedStore {
             return;
         }
         openBatch = new Batch(batch.number + 1);
+        if (unwrittenBatches.isEmpty()) {
+            lastProgressNanos = scheduler.getNanos();
+        }
         unwrittenBatches.addLast(batch);
         store.write(batch.operations, () -> {
             unwrittenBatches.removeFirst();
+            lastProgressNanos = scheduler.getNanos();
             unwrittenBytes -= batch.byteCount;
             batch.afterWrite.forEach(Runnable::run);
         });

@@ -72,7 +72,11 @@ public final class ControllerGateway implements ControllerHost {
     public void onRequest(ControllerRequest request, Consumer<Response> responder) {
         ArcReplica replica = replicas.find(Arc.CONTROLLER_ID);
         long term = getControllerTerm();
-        if (replica == null || term == 0) {
+        if (term == 0
+                && (request instanceof ControllerRequest.Report
+                        || request instanceof ControllerRequest.ConfirmTopology)) {
+            refusals.relayOrRefuse(Arc.CONTROLLER_ID, null, request, responder);
+        } else if (replica == null || term == 0) {
             responder.accept(createNotLeader());
         } else if (request instanceof ControllerRequest.ConfirmTopology confirm) {
             confirmer.confirm(

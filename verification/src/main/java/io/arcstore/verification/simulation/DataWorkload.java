@@ -32,6 +32,10 @@ final class DataWorkload {
     private final Map<String, Long> knownVersions = new HashMap<>();
     private final double writeProbability;
     private final long maxIdleNanos;
+
+    /** All documents together stay below the size at which a reply is truncated. */
+    private int remainingPaddingBytes = 11 << 20;
+
     private int valueCount;
     private int activeLoopCount;
     private boolean isStopped;
@@ -55,10 +59,15 @@ final class DataWorkload {
         return clients;
     }
 
-    void start() {
+    void start(boolean hasShortTimeouts, boolean hasLargeDocuments) {
         for (int count = random.nextInt(2, 5); count > 0; count--) {
             SimulatedClient client = cluster.createClient();
-            client.setTimeout(random.drawLogUniform(300 * MILLISECOND, 6 * SECOND));
+            if (hasShortTimeouts) {
+                client.setTimeout(random.drawLogUniform(300 * MILLISECOND, 6 * SECOND));
+            }
+            if (hasLargeDocuments) {
+                client.setPadding(this::drawPaddingBytes);
+            }
             clients.add(client);
             for (int loopCount = random.nextInt(1, 3); loopCount > 0; loopCount--) {
                 activeLoopCount++;
@@ -171,6 +180,14 @@ final class DataWorkload {
             return Mutation.deleteRecursive(random.drawChance(0.3) ? root + "/orders" : coordinate);
         }
         return Mutation.check(coordinate);
+    }
+
+    private int drawPaddingBytes() {
+        int byteCount = random.drawChance(0.05)
+                ? Math.min(remainingPaddingBytes, random.drawBoundaryBiased(300 << 10, 3 << 20))
+                : 0;
+        remainingPaddingBytes -= byteCount;
+        return byteCount;
     }
 
     private Mutation addCondition(Mutation mutation) {

@@ -112,7 +112,7 @@ final class FaultInjector {
     }
 
     /** Starts a fault and returns the action that ends it. */
-    private Runnable beginFault(FaultKind kind, SimulatedNode node) {
+    Runnable beginFault(FaultKind kind, SimulatedNode node) {
         EventLoop loop = node.getProcess().getLoop();
         SimulatedDisk disk = node.getProcess().getDisk();
         List<String> self = List.of(node.getId());
@@ -127,6 +127,10 @@ final class FaultInjector {
             case FROZEN_CLOCK -> enableFlag(loop::setClockFrozen);
             case CLOCK_JUMP -> jumpClock(loop);
             case ISOLATION -> network.partition(self, cluster.getNodeIds(), random.nextBoolean());
+            case ONE_WAY_ISOLATION ->
+                random.nextBoolean()
+                        ? network.blockOneWay(self, cluster.getNodeIds(), random.nextBoolean())
+                        : network.blockOneWay(cluster.getNodeIds(), self, random.nextBoolean());
             case PARTITION, ONE_WAY_PARTITION -> partitionHosts(kind == FaultKind.ONE_WAY_PARTITION);
             case PARTIAL_PARTITION ->
                 network.partition(self, random.drawElements(listHosts(), 1), random.nextBoolean());

@@ -13,6 +13,8 @@ enum FaultKind {
     CLOCK_JUMP,
     /** Cuts one node off from the other nodes, but not from the clients. */
     ISOLATION,
+    /** Blocks either all frames to one node or all frames from it. */
+    ONE_WAY_ISOLATION,
     /** Divides the nodes and the clients into two sides. */
     PARTITION,
     ONE_WAY_PARTITION,

@@ -27,7 +27,31 @@ public final class Simulation {
     /** Longer than any delay of a message, so that no request from before the healing arrives during the final checks. */
     private static final long SETTLE_NANOS = 3 * SECOND;
 
-    private Simulation() {}
+    private static final List<String> FAILED_OUTCOMES =
+            List.of("read_unavailable", "write_unavailable", "write_outcome_unknown");
+
+    /** With fewer recorded results, a retry can find its result evicted, which is an unknown outcome by design. */
+    private static final int MIN_RESULTS_FOR_RETRIES = 256;
+
+    private final ClusterConfig config;
+    private final RandomSource random;
+    private final SimulatedCluster cluster;
+    private final ClusterChecker checker;
+    private final DataWorkload data;
+    private final AdminWorkload admin;
+    private final DiskReplacer diskReplacer;
+    private final FaultInjector faults;
+
+    private Simulation(Environment environment, ClusterConfig config, RandomSource random) {
+        this.config = config;
+        this.random = random;
+        this.cluster = SimulatedCluster.initialize(environment, config);
+        this.checker = ClusterChecker.attachTo(cluster);
+        this.data = new DataWorkload(cluster);
+        this.admin = new AdminWorkload(cluster, data);
+        this.diskReplacer = new DiskReplacer(cluster, random.fork());
+        this.faults = new FaultInjector(cluster, data.getClients(), diskReplacer);
+    }
 
     public static SimulationResult runSeed(long seed) {
         return runSeed(seed, UnaryOperator.identity(), null);
@@ -51,7 +75,10 @@ public final class Simulation {
                             "CONFIG",
                             config.nodeCount() + " nodes, " + config.arcCount() + " arcs, " + config.settings() + ", "
                                     + config.options());
-            runPhases(SimulatedCluster.initialize(environment, config), random);
+            Simulation simulation = new Simulation(environment, config, random);
+            simulation.runLoad();
+            simulation.demandProgress();
+            simulation.checkResult();
         } catch (AssertionError | RuntimeException | StackOverflowError thrown) {
             failure = thrown;
         }
@@ -60,18 +87,17 @@ public final class Simulation {
         return new SimulationResult(seed, environment.trace().getHash(), environment.coverage(), failure);
     }
 
-    private static void runPhases(SimulatedCluster cluster, RandomSource random) {
-        ClusterChecker checker = ClusterChecker.attachTo(cluster);
-        DataWorkload data = new DataWorkload(cluster);
-        AdminWorkload admin = new AdminWorkload(cluster, data);
-        DiskReplacer diskReplacer = new DiskReplacer(cluster, random.fork());
-        FaultInjector faults = new FaultInjector(cluster, data.getClients(), diskReplacer);
-        if (random.drawChance(0.8)) {
+    /** Without faults, no order and no change of the members may make a call fail. */
+    private void runLoad() {
+        boolean hasFaults = config.options().maxRecordedResults() < MIN_RESULTS_FOR_RETRIES || random.drawChance(0.88);
+        if (!hasFaults || random.drawChance(0.8)) {
             cluster.awaitHealthy();
         }
-        data.start();
+        data.start(
+                hasFaults,
+                config.settings().migrationBytesPerSecond() == ClusterSettings.DEFAULT.migrationBytesPerSecond());
         admin.start();
-        if (random.drawChance(0.97)) {
+        if (hasFaults) {
             faults.start();
         }
         cluster.runFor(random.drawLogUniform(4 * SECOND, 25 * SECOND));
@@ -80,14 +106,28 @@ public final class Simulation {
         admin.stop();
         cluster.runFor(SECOND);
         data.stop();
+        for (String outcome : FAILED_OUTCOMES) {
+            if (!hasFaults && cluster.getEnvironment().coverage().getCount(outcome) > 0) {
+                throw new AssertionError("a run without faults has the outcome " + outcome);
+            }
+        }
+    }
+
+    private void demandProgress() {
         cluster.runFor(SETTLE_NANOS);
         cluster.awaitHealthy();
         cluster.getOperator().awaitResume();
-        checker.awaitConvergence();
-        if (random.drawChance(0.15)) {
+        checker.awaitIdle();
+        int percentile = random.nextInt(100);
+        if (percentile < 15) {
             diskReplacer.replaceAllButOneCopy();
-            checker.awaitConvergence();
+        } else if (percentile < 45 && config.settings().replicationFactor() > 1) {
+            new MinorityOutage(cluster, data.getRoots(), config.options().demotionNanos()).runOutage(faults);
         }
+        checker.awaitConvergence();
+    }
+
+    private void checkResult() {
         checker.checkDocuments(data.getRoots());
         SimulatedClient client = cluster.createClient();
         for (String root : data.getRoots()) {
@@ -95,16 +135,20 @@ public final class Simulation {
                     .awaitValue();
         }
         checker.checkHistory();
+        // A process adds its counters to the coverage when it stops.
         cluster.getNodes().forEach(SimulatedNode::cutPower);
     }
 
     private static ClusterConfig drawConfig(RandomSource random) {
         int replicationFactor = random.drawChance(0.85) ? 3 : random.drawElement(List.of(1, 5, 5));
+        boolean hasLargeDocuments = random.drawChance(0.01);
         ClusterSettings settings = new ClusterSettings(
                 replicationFactor,
                 RootDepths.DEFAULT,
-                random.drawLogUniform(4 << 10, 1 << 20),
-                random.drawChance(0.2) ? 1024 : ClusterSettings.DEFAULT.maxArcBytes(),
+                hasLargeDocuments
+                        ? ClusterSettings.DEFAULT.migrationBytesPerSecond()
+                        : random.drawLogUniform(4 << 10, 1 << 20),
+                !hasLargeDocuments && random.drawChance(0.2) ? 1024 : ClusterSettings.DEFAULT.maxArcBytes(),
                 random.drawLogUniform(1000, 600_000),
                 random.drawChance(0.05) ? 6 : random.nextInt(1, 3));
         NodeOptions options = new NodeOptions(

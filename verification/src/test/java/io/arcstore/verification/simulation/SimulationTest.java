@@ -20,6 +20,9 @@ class SimulationTest {
             "arc_moves",
             "controller_moves",
             "range_arcs_created",
+            "minority_outages",
+            "restarts_after_demotion",
+            "dead_members_removed",
             "stripe_arcs_created",
             "members_removed",
             "node_cross_arc_reads",
@@ -74,7 +77,7 @@ class SimulationTest {
 
     /** The bugs behind these seeds are in journal/simulator-bugs.md. */
     @ParameterizedTest
-    @ValueSource(longs = {10, 241, 1175, 1282, 2158, 3577, 3861, 3936, 7836})
+    @ValueSource(longs = {10, 19, 52, 114, 151, 241, 714, 1175, 1282, 1344, 2158, 2908, 3577, 3861, 3936, 7836, 12604})
     void seedThatOnceFailedPasses(long seed) {
         runPassingSeed(seed);
     }

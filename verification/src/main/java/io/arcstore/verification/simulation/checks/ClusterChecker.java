@@ -18,6 +18,7 @@ public final class ClusterChecker {
     private static final int MAX_ROOT_DOCUMENTS = 10_000;
 
     private final SimulatedCluster cluster;
+    private final ConsensusMonitor consensusMonitor = new ConsensusMonitor();
 
     private ClusterChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -25,17 +26,28 @@ public final class ClusterChecker {
 
     /** Starts the continuous checks of consensus, epochs, drain and resume. */
     public static ClusterChecker attachTo(SimulatedCluster cluster) {
-        cluster.getNetwork().addObserver(new ConsensusMonitor()::observeMessage);
+        ClusterChecker checker = new ClusterChecker(cluster);
+        cluster.getNetwork().addObserver(checker.consensusMonitor::observeMessage);
         cluster.getNetwork().addObserver(new TopologyMonitor(cluster)::observeMessage);
         WriteMonitor writeMonitor = new WriteMonitor(cluster);
         cluster.getNetwork().setCallObserver(writeMonitor::observeCall);
         writeMonitor.pollFences();
-        return new ClusterChecker(cluster);
+        return checker;
     }
 
     /** Waits until the cluster is healthy and its replicas are identical. No fault or load may be active. */
     public void awaitConvergence() {
         new ConvergenceCheck(cluster).awaitConvergence();
+    }
+
+    /** Waits until no arc sends messages any more, and then for convergence. */
+    public void awaitIdle() {
+        cluster.waitUntil("every arc is idle", () -> {
+            long messageCount = consensusMonitor.getMessageCount();
+            cluster.runFor(250 * MILLISECOND);
+            return consensusMonitor.getMessageCount() == messageCount;
+        });
+        awaitConvergence();
     }
 
     /**

@@ -15,7 +15,14 @@ final class ConsensusMonitor {
     private final Map<ArcTerm, String> leaders = new HashMap<>();
     private final Map<LogIndex, Long> committedTerms = new HashMap<>();
 
+    private long messageCount;
+
+    long getMessageCount() {
+        return messageCount;
+    }
+
     void observeMessage(Envelope envelope) {
+        messageCount += envelope.message() instanceof PeerMessage.Consensus ? 1 : 0;
         if (!(envelope.message() instanceof PeerMessage.Consensus(long arcId, RaftMessage.Append append))) {
             return;
         }

@@ -55,6 +55,7 @@ final class LocalityCheck {
                                 .sum());
             }
         }
+        counts.values().removeIf(count -> count == 0);
         return counts;
     }
 }

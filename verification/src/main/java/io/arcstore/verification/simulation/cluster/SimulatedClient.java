@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client whose reads and writes are recorded in the history of its cluster. */
@@ -32,6 +33,7 @@ public final class SimulatedClient {
     private final Environment environment;
     private final HistoryRecorder history;
     private long timeoutNanos = 5 * SECOND;
+    private IntSupplier paddingBytes = () -> 0;
 
     SimulatedClient(ClientProcess process, Environment environment, HistoryRecorder history) {
         this.process = process;
@@ -47,6 +49,11 @@ public final class SimulatedClient {
     /** Returns the process. Calls made directly on its router are not recorded. */
     public ClientProcess getProcess() {
         return process;
+    }
+
+    /** Appends a number of spaces to each document that is put. They are left out of the history. */
+    public void setPadding(IntSupplier byteCounts) {
+        paddingBytes = byteCounts;
     }
 
     public void setTimeout(long nanos) {
@@ -68,11 +75,7 @@ public final class SimulatedClient {
         reply.addListener(() -> pending.recordOutcome(
                 toOutcome(reply.findErrorCode()), Objects.requireNonNullElse(reply.findValue(), 0L)));
         process.getRouter()
-                .write(
-                        mutations.stream().map(SimulatedClient::toOperation).toList(),
-                        timeoutNanos,
-                        reply::succeed,
-                        reply::fail);
+                .write(mutations.stream().map(this::toOperation).toList(), timeoutNanos, reply::succeed, reply::fail);
         return reply;
     }
 
@@ -127,7 +130,7 @@ public final class SimulatedClient {
                 .map(document -> new ObservedDocument(
                         document.getCoordinate().toString(),
                         document.getVersion(),
-                        new String(document.getJson(), StandardCharsets.UTF_8)))
+                        new String(document.getJson(), StandardCharsets.UTF_8).stripTrailing()))
                 .toList();
     }
 
@@ -185,8 +188,9 @@ public final class SimulatedClient {
         return new Subring(path, query.depth(), query.limit(), query.descending(), query.after(), query.before(), null);
     }
 
-    private static Operation toOperation(Mutation mutation) {
-        byte[] json = Objects.requireNonNullElse(mutation.value(), "").getBytes(StandardCharsets.UTF_8);
+    private Operation toOperation(Mutation mutation) {
+        String padding = " ".repeat(mutation.kind() == Mutation.Kind.PUT ? paddingBytes.getAsInt() : 0);
+        byte[] json = (Objects.requireNonNullElse(mutation.value(), "") + padding).getBytes(StandardCharsets.UTF_8);
         Operation operation = switch (mutation.kind()) {
             case PUT -> Operation.put(mutation.coordinate(), json);
             case PATCH -> Operation.patch(mutation.coordinate(), json);
