@@ -14,6 +14,7 @@ import io.arcstore.node.port.StoreOperation.TrackUsage;
 import io.arcstore.node.port.StoreOperation.UntrackUsage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,16 +33,21 @@ final class BatchTranslator {
     static final int MAX_POINT_DELETES_PER_INTERVAL = 1024;
 
     private static final int ABSENT = -1;
-    private static final byte[] NO_BYTES = {};
 
     private final RocksDatabase database;
     private final ReadOptions readOptions;
+    private final SizeReader sizeReader;
     private final UsageTable usage;
     private final SpaceReclaimer reclaimer;
     private final EmptyIntervalTracker emptyIntervalTracker;
     private final WriteBatch target;
     private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
     private final List<DeleteInterval> rangeDeletions = new ArrayList<>();
+    private final List<UncountedChange> uncountedChanges = new ArrayList<>();
+
+    /** The first change of a document in this batch, whose usage depends on the stored size. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record UncountedChange(long arcId, byte[] key, Change change) {}
 
     /** @param document null for a deletion */
     private record Change(Position position, @Nullable StoredDocument document) {
@@ -54,12 +60,14 @@ final class BatchTranslator {
     BatchTranslator(
             RocksDatabase database,
             ReadOptions readOptions,
+            SizeReader sizeReader,
             UsageTable usage,
             SpaceReclaimer reclaimer,
             EmptyIntervalTracker emptyIntervalTracker,
             WriteBatch target) {
         this.database = database;
         this.readOptions = readOptions;
+        this.sizeReader = sizeReader;
         this.usage = usage;
         this.reclaimer = reclaimer;
         this.emptyIntervalTracker = emptyIntervalTracker;
@@ -77,13 +85,17 @@ final class BatchTranslator {
                 case PutMetadata(byte[] key, byte[] value) ->
                     target.put(database.metadata(), encodeMetadataKey(key), value);
                 case DeleteMetadata(byte[] key) -> target.delete(database.metadata(), encodeMetadataKey(key));
-                case TrackUsage tracking -> usage.trackArc(tracking);
+                case TrackUsage tracking -> {
+                    countChanges();
+                    usage.trackArc(tracking);
+                }
                 case UntrackUsage(long arcId) -> usage.untrackArc(arcId);
             }
         }
+        countChanges();
         for (Map.Entry<byte[], Change> entry : changes.entrySet()) {
             StoredDocument document = entry.getValue().document();
-            int lane = entry.getKey()[0];
+            int lane = RecordCodec.decodeLane(entry.getKey());
             if (document == null) {
                 emptyIntervalTracker.recordDeletion(lane, entry.getValue().position());
                 target.delete(entry.getKey());
@@ -95,13 +107,34 @@ final class BatchTranslator {
         usage.writeChanges(target);
     }
 
-    private void changeDocument(long arcId, int lane, Change change) throws RocksDBException {
+    private void changeDocument(long arcId, int lane, Change change) {
         byte[] key = RecordCodec.encodeKey(lane, change.position());
         Change previous = changes.put(key, change);
-        if (usage.isTracked(arcId)) {
-            int oldByteCount = previous == null ? readByteCount(lane, change.position(), key) : previous.getByteCount();
-            recordUsage(arcId, lane, change, oldByteCount);
+        if (!usage.isTracked(arcId)) {
+            return;
         }
+        if (previous != null) {
+            recordUsage(arcId, lane, change, previous.getByteCount());
+        } else if (isRangeDeleted(lane, change.position())) {
+            recordUsage(arcId, lane, change, ABSENT);
+        } else {
+            uncountedChanges.add(new UncountedChange(arcId, key, change));
+        }
+    }
+
+    /** Reads the sizes that {@link #uncountedChanges} replace, and records their usage. Filters answer for new documents. */
+    private void countChanges() {
+        uncountedChanges.sort(Comparator.comparing(UncountedChange::key, Arrays::compareUnsigned));
+        int[] valueLengths = sizeReader.readValueLengths(
+                uncountedChanges.stream().map(UncountedChange::key).toList());
+        for (int index = 0; index < valueLengths.length; index++) {
+            UncountedChange uncounted = uncountedChanges.get(index);
+            Change change = uncounted.change();
+            int oldByteCount =
+                    valueLengths[index] < 0 ? ABSENT : RecordCodec.getByteCount(change.position(), valueLengths[index]);
+            recordUsage(uncounted.arcId(), RecordCodec.decodeLane(uncounted.key()), change, oldByteCount);
+        }
+        uncountedChanges.clear();
     }
 
     private void recordUsage(long arcId, int lane, Change change, int oldByteCount) {
@@ -112,13 +145,6 @@ final class BatchTranslator {
         if (newByteCount == ABSENT) {
             reclaimer.recordPointDeletion(lane, change.position(), Math.max(oldByteCount, 0));
         }
-    }
-
-    /** Returns the size of a document that is not in {@link #changes}. Filters answer for most new documents. */
-    private int readByteCount(int lane, Position position, byte[] key) throws RocksDBException {
-        int valueLength =
-                isRangeDeleted(lane, position) ? ABSENT : database.rocks().get(readOptions, key, NO_BYTES);
-        return valueLength < 0 ? ABSENT : RecordCodec.getByteCount(position, valueLength);
     }
 
     private boolean isRangeDeleted(int lane, Position position) {
@@ -145,6 +171,7 @@ final class BatchTranslator {
             enclosedChanges.clear();
             target.deleteRange(startKey, endKey);
             rangeDeletions.add(deletion);
+            countChanges();
             usage.recordRangeDeletion(deletion.arcId(), lane, interval);
             reclaimer.recordRangeDeletion(range);
             return;

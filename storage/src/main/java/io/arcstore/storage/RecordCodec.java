@@ -28,6 +28,10 @@ final class RecordCodec {
         return encodeKey(lane, position.bytes());
     }
 
+    static int decodeLane(byte[] key) {
+        return key[0];
+    }
+
     static byte[] decodeKeySuffix(byte[] key) {
         return Arrays.copyOfRange(key, 1, key.length);
     }

@@ -37,6 +37,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
 
     private final RocksDatabase database;
     private final CallbackDispatcher dispatcher;
+    private final SizeReader sizeReader;
     private final UsageTable usage;
     private final SpaceReclaimer reclaimer;
     private final EmptyIntervalTracker emptyIntervalTracker = new EmptyIntervalTracker();
@@ -54,6 +55,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private RocksDocumentStore(RocksDatabase database, CallbackDispatcher dispatcher) {
         this.database = database;
         this.dispatcher = dispatcher;
+        sizeReader = new SizeReader(database.rocks());
         usage = new UsageTable(database);
         reclaimer = new SpaceReclaimer(database, dispatcher);
         writer = new WorkerPool("arcstore-store-writer", 1, dispatcher);
@@ -165,6 +167,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         dispatcher.stop();
         if (writeBatch.isOwningHandle()) {
             writer.close();
+            sizeReader.close();
             readers.close();
             bulkReader.close();
             flusher.close();
@@ -185,7 +188,14 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
 
     private void applyBatch(List<StoreOperation> operations) throws RocksDBException {
         SharedSnapshot previous = latestSnapshot;
-        new BatchTranslator(database, previous.getReadOptions(), usage, reclaimer, emptyIntervalTracker, writeBatch)
+        new BatchTranslator(
+                        database,
+                        previous.getReadOptions(),
+                        sizeReader,
+                        usage,
+                        reclaimer,
+                        emptyIntervalTracker,
+                        writeBatch)
                 .translateBatch(operations);
         database.writeBatch(writeBatch);
         writeBatch.clear();
