@@ -15,14 +15,15 @@ import org.rocksdb.RocksDBException;
  * that is not cached costs a disk read. One thread calls it at a time.
  */
 final class SizeReader implements AutoCloseable {
-    private static final int MAX_THREAD_COUNT = Integer.getInteger("threads", 8);
+    private static final int MAX_THREAD_COUNT = 8;
     private static final int MIN_KEYS_PER_THREAD = 32;
     private static final byte[] NO_BYTES = {};
-    private static final boolean IS_MULTI = Boolean.getBoolean("multiGet");
-    private static final boolean IS_UNCACHED = Boolean.getBoolean("noFill");
 
     private final RocksDB rocks;
-    private final ReadOptions readOptions = new ReadOptions().setFillCache(!IS_UNCACHED);
+
+    /** Most replicas never serve the blocks around a replaced document, so caching them costs more than it saves. */
+    private final ReadOptions readOptions = new ReadOptions().setFillCache(false);
+
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("arcstore-store-lookup-", 0).daemon().factory());
 
@@ -60,11 +61,6 @@ final class SizeReader implements AutoCloseable {
 
     private void readSlice(List<byte[]> keys, int start, int end, int[] lengths) {
         try {
-            if (IS_MULTI && start < end) {
-                for (byte[] value : rocks.multiGetAsList(readOptions, keys.subList(start, end))) {
-                    lengths[start++] = value == null ? -1 : value.length;
-                }
-            }
             for (int index = start; index < end; index++) {
                 lengths[index] = rocks.get(readOptions, keys.get(index), NO_BYTES);
             }

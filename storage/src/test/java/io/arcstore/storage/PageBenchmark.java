@@ -73,7 +73,7 @@ final class PageBenchmark {
         for (int round = 2; round < WRITES_PER_SHOPPER; round++) {
             addWrites(orderCounts.length);
             results.put("writer_us", counters.sumCpuNanos("arcstore-store") / 1e3 / writeCount);
-            if (!Boolean.getBoolean("writesOnly") && round >= WRITES_PER_SHOPPER - MEASURED_ROUND_COUNT) {
+            if (round >= WRITES_PER_SHOPPER - MEASURED_ROUND_COUNT) {
                 store.awaitCompactions();
                 measureRound();
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.Interval;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
+import io.arcstore.node.port.DocumentImport;
 import io.arcstore.node.port.DocumentStore;
 import io.arcstore.node.port.DocumentStoreContract;
 import io.arcstore.node.port.StoreOperation;
@@ -152,6 +153,20 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
 
         assertThat(countSkippedTombstones(isDescending)).isGreaterThan(RocksCursor.MAX_UNREPORTED_TOMBSTONES);
         runUntil(() -> countSkippedTombstones(isDescending) == 0);
+    }
+
+    @Test
+    void scanFindsADocumentImportedAmongAdjacentDeletions() {
+        writeAndDeleteInnerChildren(1000, false);
+        DocumentImport documentImport = store.startImport(ARC_ID, 0);
+        awaitCallback(
+                callback -> documentImport.append(List.of(createPut(0, 500, 500).document()), true, callback));
+
+        documentImport.commit();
+        writeBatch(List.of());
+
+        assertThat(scanVersions(store, 0, Interval.ofSubtree(encodeRoot(0)), false))
+                .containsExactly(0L, 500L, 1001L);
     }
 
     @Test
