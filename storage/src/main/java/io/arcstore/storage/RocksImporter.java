@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
@@ -50,8 +49,6 @@ final class RocksImporter implements AutoCloseable {
         tableOptions = new Options(
                 database.options().createDatabaseOptions(false),
                 database.options().createDocumentOptions());
-        // The file writer would take the compression of the last level, which is too slow for a migration.
-        tableOptions.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
     }
 
     /** Deletes the files of the imports that an earlier process did not commit. */

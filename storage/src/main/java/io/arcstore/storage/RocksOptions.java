@@ -28,17 +28,6 @@ final class RocksOptions implements AutoCloseable {
     private static final int MAX_CACHE_SHARD_BITS = 5;
     private static final int BLOCK_BYTES = 16 << 10;
     private static final int FILTER_BITS_PER_KEY = 10;
-    /**
-     * For level 0 and then the levels in use; the last entry repeats. Only a store of over 40 memtables reaches ZSTD,
-     * whose smaller files save more CPU in disk reads than they cost in compactions. The compression level stays
-     * unset, because a positive one also turns LZ4 into the slower LZ4HC.
-     */
-    private static final List<CompressionType> COMPRESSION_BY_LEVEL = List.of(
-            CompressionType.LZ4_COMPRESSION,
-            CompressionType.LZ4_COMPRESSION,
-            CompressionType.LZ4_COMPRESSION,
-            CompressionType.ZSTD_COMPRESSION);
-
     /** Every read examines the range tombstones of the memtable. */
     private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 64;
     /** A file is compacted if half of this many adjacent entries are tombstones. */
@@ -103,7 +92,7 @@ final class RocksOptions implements AutoCloseable {
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setWriteBufferSize(memtableBytes)
-                .setCompressionPerLevel(COMPRESSION_BY_LEVEL)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
                 .setMaxBytesForLevelBase(4 * memtableBytes);
     }
