@@ -5,6 +5,7 @@ import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
@@ -86,7 +87,19 @@ final class ClusterObserver {
         callController(new ControllerRequest.ChangeSettings(null, maxArcBytes, null));
     }
 
-    void setMigrationRate(long bytesPerSecond) {
+    /** Slows migration so that copying a mean node takes about 8 s, and faults can interrupt it. */
+    void throttleMigration() {
+        List<NodeReport> nodes = getStatus().nodes();
+        long totalBytes =
+                nodes.stream().mapToLong(node -> node.getUsage().byteCount()).sum();
+        setMigrationRate(Math.max(64 << 10, totalBytes / nodes.size() / 8));
+    }
+
+    void restoreMigrationRate() {
+        setMigrationRate(ClusterSettings.DEFAULT.migrationBytesPerSecond());
+    }
+
+    private void setMigrationRate(long bytesPerSecond) {
         callController(new ControllerRequest.ChangeSettings(bytesPerSecond, null, null));
     }
 

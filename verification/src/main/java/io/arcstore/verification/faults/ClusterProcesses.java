@@ -22,6 +22,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The processes of a local cluster, controlled only through the launcher, {@code cluster.json} and signals. */
 final class ClusterProcesses implements AutoCloseable {
+    /** A removed node exits, or refuses to start, with this text. */
+    private static final String REMOVAL_MESSAGE = " was removed from ";
+
     private final Path launcher;
     private final Path directory;
     private final boolean hasFirewall;
@@ -87,6 +90,8 @@ final class ClusterProcesses implements AutoCloseable {
                 .stream()
                 .map(CompletableFuture::join)
                 .toList()
+                .stream()
+                .filter(result -> !result.standardError().contains(REMOVAL_MESSAGE))
                 .forEach(CommandResult::requireSuccess);
     }
 
@@ -120,17 +125,17 @@ final class ClusterProcesses implements AutoCloseable {
     void sendSignal(String nodeId, String signal) {
         ProcessHandle process = runningNodes.get(nodeId);
         if (process != null && isRunning(process)) {
-            CommandResult.runChecked("sh", "-c", "kill -" + signal + " " + process.pid());
+            CommandResult.runCommand(List.of("sh", "-c", "kill -" + signal + " " + process.pid()));
         }
     }
 
-    /** Reports each node that has exited without being killed. */
+    /** Reports each node that has exited without being killed or removed. */
     void checkForCrashes() {
         runningNodes.forEach((nodeId, process) -> {
             boolean isRunning = isRunning(process);
             findings.checkPromise(
                     Promise.STABILITY,
-                    isRunning,
+                    isRunning || hasLoggedRemoval(nodeId),
                     () -> "node " + nodeId + " exited by itself; see its log in " + directory);
             if (!isRunning) {
                 runningNodes.remove(nodeId);
@@ -199,6 +204,14 @@ final class ClusterProcesses implements AutoCloseable {
     private static boolean isRunning(ProcessHandle process) {
         String[] threadIds = new File("/proc/" + process.pid() + "/task").list();
         return process.isAlive() && (threadIds == null || threadIds.length > 1);
+    }
+
+    private boolean hasLoggedRemoval(String nodeId) {
+        try {
+            return Files.readString(directory.resolve("logs", nodeId + ".log")).contains(REMOVAL_MESSAGE);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private ClusterFile loadClusterFile() {

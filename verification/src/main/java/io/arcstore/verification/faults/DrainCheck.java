@@ -1,7 +1,6 @@
 package io.arcstore.verification.faults;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
@@ -25,7 +24,6 @@ record DrainCheck(
         MembershipChanger membership,
         Workload workload,
         Findings findings) {
-    private static final long THROTTLED_BYTES_PER_SECOND = 64 << 10;
 
     /** Runs one drain of the kind {@code fault}. Only DRAIN_NODE uses {@code nodeId}; the others drain all nodes. */
     void runDrain(Fault fault, String nodeId) {
@@ -107,7 +105,7 @@ record DrainCheck(
 
     /** Calls resume during a throttled migration, and returns whether it succeeded because the migration had ended. */
     private boolean tryResumeWithBacklog() {
-        observer.setMigrationRate(THROTTLED_BYTES_PER_SECOND);
+        observer.throttleMigration();
         membership.beginChange(Fault.REPLACE_NODE);
         CommandResult result = runResume();
         if (!result.isSuccess()) {
@@ -118,7 +116,7 @@ record DrainCheck(
         } else if (observer.confirmTopology().getCluster().members().stream().anyMatch(Member::isLeaving)) {
             findings.addViolation(Promise.RESUME, "resume succeeded before the replaced node had left");
         }
-        observer.setMigrationRate(ClusterSettings.DEFAULT.migrationBytesPerSecond());
+        observer.restoreMigrationRate();
         return result.isSuccess();
     }
 

@@ -67,16 +67,17 @@ final class FaultSchedule {
             case PROCESS, NETWORK -> {
                 injector.injectFault(fault);
                 waitRandomDuration();
-                injectTransientFaults();
+                injectTransientFaults(0);
             }
             case DISK -> {
                 // The transient faults come first, so that the damaged disk can be one of only two current copies.
-                injectTransientFaults();
+                injectTransientFaults(1);
                 injector.injectFault(fault);
             }
             case MEMBERSHIP -> {
+                observer.throttleMigration();
                 membership.beginChange(fault);
-                injectTransientFaults();
+                injectTransientFaults(1);
             }
             case DRAIN -> {
                 drainCheck.runDrain(fault, nodeIds.get(random.nextInt(nodeIds.size())));
@@ -89,11 +90,12 @@ final class FaultSchedule {
             waitRandomDuration();
         }
         injector.removeAllFaults();
+        observer.restoreMigrationRate();
     }
 
-    private void injectTransientFaults() {
+    private void injectTransientFaults(int minCount) {
         List<Fault> candidates = faults.stream().filter(Fault::isTransient).toList();
-        int faultCount = candidates.isEmpty() ? 0 : random.nextInt(3);
+        int faultCount = candidates.isEmpty() ? 0 : random.nextInt(minCount, 3);
         for (int index = 0; index < faultCount; index++) {
             if (random.nextInt(3) == 0) {
                 findings.logEvent("restarting the killed nodes, so that the next fault interrupts their recovery");

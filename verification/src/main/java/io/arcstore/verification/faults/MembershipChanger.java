@@ -3,6 +3,7 @@ package io.arcstore.verification.faults;
 import io.arcstore.model.ClusterSettings;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Changes the members through the command line, and keeps their number within one of the initial number. */
 final class MembershipChanger {
@@ -70,6 +71,9 @@ final class MembershipChanger {
     }
 
     private void runCommand(String... arguments) {
-        processes.runLauncher(arguments).requireSuccess();
+        processes
+                .runLauncher(Stream.concat(Stream.of(arguments), Stream.of("--no-wait"))
+                        .toArray(String[]::new))
+                .requireSuccess();
     }
 }

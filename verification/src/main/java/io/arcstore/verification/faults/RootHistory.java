@@ -69,7 +69,7 @@ final class RootHistory {
 
     /** Returns whether the workload should continue on a new root. */
     boolean isFull() {
-        return callCount.get() >= (isGiant ? 12_000 : 2_000) || unknownWriteCount.get() >= MAX_UNKNOWN_WRITES;
+        return callCount.get() >= (isGiant ? 20_000 : 2_000) || unknownWriteCount.get() >= MAX_UNKNOWN_WRITES;
     }
 
     /** Returns a document that no other write on this root stores. */

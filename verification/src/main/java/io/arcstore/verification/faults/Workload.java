@@ -131,8 +131,15 @@ final class Workload implements AutoCloseable {
 
     private RootHistory createRoot(boolean isGiant) {
         lastRootId++;
-        return new RootHistory(
+        RootHistory root = new RootHistory(
                 (isGiant ? "sellers/" : "users/") + seed + "-" + lastRootId, isGiant, findings::getElapsedNanos);
+        if (isGiant) {
+            SplitRequester requester = new SplitRequester(
+                    getClient().client(), root.getCoordinate(), () -> !isStopped && !root.isFull(), findings);
+            RandomGenerator random = new SplittableRandom(seed + lastRootId);
+            Thread.startVirtualThread(() -> requester.requestSplits(random));
+        }
+        return root;
     }
 
     private void sendCalls() {
