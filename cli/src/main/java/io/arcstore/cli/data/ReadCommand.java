@@ -30,10 +30,11 @@ public final class ReadCommand extends ClientCommand {
     @Parameters(
             index = "1..*",
             paramLabel = "SUBRING",
-            converter = SubringConverter.class,
             description =
                     "PATH[,NAME=VALUE]..., where NAME is depth (default 1), limit (default 100), order (asc or desc), after, before or cursor. Default: the whole subtree, paged.")
-    private List<Subring> subrings = new ArrayList<>();
+    private List<String> subringArguments = new ArrayList<>();
+
+    private final List<Subring> subrings = new ArrayList<>();
 
     @Option(
             names = "--limit",
@@ -46,6 +47,14 @@ public final class ReadCommand extends ClientCommand {
 
     @Override
     void validateArguments() {
+        // As a picocli converter, a failure would be reported as an unmatched argument, without its cause.
+        for (String argument : subringArguments) {
+            try {
+                subrings.add(SubringParser.parseSubring(argument));
+            } catch (IllegalArgumentException invalid) {
+                requireUsage(false, "SUBRING '" + argument + "': " + invalid.getMessage());
+            }
+        }
         requireUsage(
                 subrings.isEmpty() || (cursor == null && limit == ReadRequest.DEFAULT_SUBTREE_LIMIT),
                 "with SUBRING, write PATH,limit=N,cursor=CURSOR instead of --limit and --cursor");

@@ -20,6 +20,7 @@ const RATE_COLUMNS = [
   {title: 'Writes/s', getValue: item => item.writeRate, format: formatCount},
 ];
 const SIZE_COLUMN = {title: 'Size', getValue: item => item.stored_bytes, format: formatBytes};
+const ARC_COLUMNS = [{title: 'Arc', getValue: arc => arc.id}, {title: 'Leader', getValue: arc => arc.leader ?? '–'}];
 const NODE_COLUMNS = [
   {title: 'Node', getValue: node => node.id},
   {title: 'Zone', getValue: node => node.zone},
@@ -45,6 +46,7 @@ let pollTimer = null;
 let lookupCount = 0;
 
 function formatBytes(byteCount) {
+  if (Number.isNaN(byteCount)) return '–';
   const exponent = Math.min(5, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
   return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'][exponent]}`;
 }
@@ -178,22 +180,21 @@ function renderMoves() {
   renderTable('moves', columns, moves.slice(0, MAX_MOVE_ROWS), 'No arc is moving.');
 }
 
-function renderHotRoots() {
-  const groups = [...Map.groupBy(cluster.arcs, arc => arc.root ?? arc.id).values()].map(arcs => ({
-    name: arcs[0].root ?? `(roots of arc ${arcs[0].id})`,
-    arcCount: arcs.length,
-    stored_bytes: sumValues(arcs, arc => arc.stored_bytes),
-    readRate: sumValues(arcs, arc => arc.readRate),
-    writeRate: sumValues(arcs, arc => arc.writeRate),
-  }));
-  groups.sort((first, second) => getLoad(second) - getLoad(first) || second.stored_bytes - first.stored_bytes);
+function renderRoots() {
+  const roots = [...Map.groupBy(cluster.hottest_roots.concat(cluster.largest_roots), entry => entry.root).values()]
+    .map(entries => Object.assign({writes_per_second: NaN, stored_bytes: NaN}, ...entries));
   const columns = [
-    {title: 'Root', getValue: group => group.name},
-    {title: 'Arcs', getValue: group => group.arcCount, format: formatCount},
-    ...RATE_COLUMNS,
+    {title: 'Root', getValue: entry => entry.root},
+    {title: 'Arcs', getValue: entry => entry.arc_count, format: formatCount},
+    {title: 'Writes/s', getValue: entry => entry.writes_per_second, format: formatCount},
     SIZE_COLUMN,
   ];
-  renderTable('hot', columns, groups.slice(0, MAX_HOT_ROWS), '');
+  renderTable('roots', columns, roots, 'No root stands out.');
+}
+
+function renderHotArcs() {
+  const arcs = cluster.arcs.filter(getLoad).sort((first, second) => getLoad(second) - getLoad(first));
+  renderTable('arcs', [...ARC_COLUMNS, ...RATE_COLUMNS], arcs.slice(0, MAX_HOT_ROWS), 'No arc has requests.');
 }
 
 function renderNodes() {
@@ -227,7 +228,8 @@ async function pollStatus() {
   const startMillis = performance.now();
   try {
     cluster = addDerivedFields(await (await fetchResource('v1/status?arcs=true')).json(), cluster);
-    [renderSummary, renderZones, renderBlockers, renderMoves, renderHotRoots, renderNodes].forEach(render => render());
+    [renderSummary, renderZones, renderBlockers, renderMoves, renderRoots, renderHotArcs, renderNodes]
+      .forEach(render => render());
     getElement('error').textContent = '';
     getElement('updated').textContent = `Updated ${new Date().toLocaleTimeString()}`;
     Object.assign(getElement('cluster'), {hidden: false, className: ''});
@@ -271,12 +273,7 @@ async function lookUpCoordinate(coordinate) {
     text = failure.message;
   }
   if (lookupNumber !== lookupCount) return;
-  const columns = [
-    {title: 'Arc', getValue: arc => arc.id},
-    {title: 'Leader', getValue: arc => arc.leader ?? '–'},
-    {title: 'Owners', getValue: arc => arc.owners.join(', ')},
-  ];
-  renderTable('location', columns, arcs, '');
+  renderTable('location', [...ARC_COLUMNS, {title: 'Owners', getValue: arc => arc.owners.join(', ')}], arcs, '');
   getElement('document').textContent =
     text.length > MAX_DOCUMENT_CHARACTERS ? `${text.slice(0, MAX_DOCUMENT_CHARACTERS)}… (truncated)` : text;
 }

@@ -83,8 +83,8 @@ class DashboardIT {
 
         submitText("coordinate", "users/8812/profile");
         awaitText("#document", "12345678901234567890");
-        awaitText("#hot tr:first-child td:nth-child(4)", "[1-9]");
-        assertThat(getTexts("#hot td")).startsWith(SyntheticCluster.GIANT_ROOT);
+        awaitText("#arcs td", "[1-9]");
+        assertThat(getTexts("#roots td")).startsWith(SyntheticCluster.GIANT_ROOT);
         Files.write(Path.of("target", "dashboard.png"), browser.getScreenshotAs(OutputType.BYTES));
 
         submitText("filter", "behind");

@@ -24,6 +24,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
 import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.CounterValue;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
@@ -130,7 +131,15 @@ final class SyntheticCluster implements InvocationHandler {
                 topology,
                 topology.getCluster().members().stream()
                         .map(member -> createReport(member, replicasByNode.get(member.id())))
-                        .toList());
+                        .toList(),
+                createRanking());
+    }
+
+    private static ControllerResponse.RootRanking createRanking() {
+        Position root = PositionCodec.encode(Coordinate.parse(GIANT_ROOT), RootDepths.DEFAULT);
+        return new ControllerResponse.RootRanking(
+                List.of(new ControllerResponse.HotRoot(root, 8000)),
+                List.of(new ControllerResponse.LargeRoot(root, new Usage(5_000_000, GIANT_PIECE_COUNT * ARC_BYTES))));
     }
 
     private static ReplicaStatus createReplica(Placement placement, String nodeId, long sampleNumber) {

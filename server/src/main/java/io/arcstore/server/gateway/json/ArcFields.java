@@ -5,15 +5,12 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
-import io.arcstore.model.PositionCodec;
-import io.arcstore.model.RootDepths;
 import io.arcstore.model.json.JsonWriter;
 import io.arcstore.protocol.ReplicaStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Adds the arc table, joined with the reports of the replicas, to the status. */
 public final class ArcFields {
@@ -35,10 +32,6 @@ public final class ArcFields {
             writer.addLong("id", arc.id())
                     .addDouble("start", toFraction(interval.start()))
                     .addDouble("end", toFraction(interval.end()))
-                    .addString(
-                            "root",
-                            findOnlyRoot(
-                                    interval, status.topology().getSettings().rootDepths()))
                     .addStrings("owners", arc.owners());
             addReports(writer, placement, reportsByArc.getOrDefault(arc.id(), List.of()));
         });
@@ -80,24 +73,5 @@ public final class ArcFields {
     /** Maps the hash of {@code position} to the interval from 0 to 1, with seven decimal places. */
     private static double toFraction(Position position) {
         return Math.rint(Math.scalb((double) (position.getRootHash() >>> 11), -53) * 1e7) / 1e7;
-    }
-
-    /** Returns the root of an arc that holds nothing else, if one of its boundaries names it. */
-    private static @Nullable String findOnlyRoot(Interval interval, RootDepths rootDepths) {
-        if (interval.start().getRootHash() != interval.end().getRootHash()) {
-            return null;
-        }
-        for (Position boundary : List.of(interval.start(), interval.end())) {
-            int length = Position.HASH_BYTES;
-            while (PositionCodec.findSegmentEnd(boundary.bytes(), length) >= 0) {
-                length = PositionCodec.findSegmentEnd(boundary.bytes(), length);
-            }
-            if (length > Position.HASH_BYTES) {
-                return rootDepths
-                        .getRoot(PositionCodec.decode(boundary.getPrefix(length)))
-                        .toString();
-            }
-        }
-        return null;
     }
 }

@@ -2,15 +2,14 @@ package io.arcstore.cli.data;
 
 import io.arcstore.routing.Subring;
 import java.util.regex.Pattern;
-import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.TypeConversionException;
 
 /** Parses {@code PATH[,NAME=VALUE]...}. Any comma that does not precede {@code NAME=} belongs to a path or a value. */
-final class SubringConverter implements ITypeConverter<Subring> {
+final class SubringParser {
     private static final Pattern SEPARATOR = Pattern.compile(",(?=[a-z]+=)");
 
-    @Override
-    public Subring convert(String argument) {
+    private SubringParser() {}
+
+    static Subring parseSubring(String argument) {
         String[] parts = SEPARATOR.split(argument, -1);
         Subring subring = Subring.of(parts[0]);
         for (int index = 1; index < parts.length; index++) {
@@ -28,20 +27,20 @@ final class SubringConverter implements ITypeConverter<Subring> {
                 switch (value) {
                     case "asc" -> subring;
                     case "desc" -> subring.withDescendingOrder();
-                    default -> throw new TypeConversionException("order is '" + value + "'; expected asc or desc");
+                    default -> throw new IllegalArgumentException("order is '" + value + "'; expected asc or desc");
                 };
             case "after" -> subring.withAfter(value);
             case "before" -> subring.withBefore(value);
             case "cursor" -> subring.withCursor(value);
             default ->
-                throw new TypeConversionException(
+                throw new IllegalArgumentException(
                         "'" + name + "' is unknown; expected depth, limit, order, after, before or cursor");
         };
     }
 
     private static int parseCount(String name, String value) {
         if (!value.matches("[0-9]{1,9}")) {
-            throw new TypeConversionException(name + " is '" + value + "'; expected an integer from 0 to 999999999");
+            throw new IllegalArgumentException(name + " is '" + value + "'; expected an integer from 0 to 999999999");
         }
         return Integer.parseInt(value);
     }
