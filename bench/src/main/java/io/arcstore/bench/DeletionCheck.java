@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 record DeletionCheck(ArcstoreClient client, String seller, Marketplace marketplace, BulkRunner runner) {
     private static final int MAX_DELETED_COUNT = 1_000_000;
     private static final int READ_COUNT = 1000;
-    private static final Duration RECLAIM_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration RECLAIM_TIMEOUT = Duration.ofMinutes(2);
     /** The wait for disk space ends when no more than this fraction of the growth remains. */
     private static final double RECLAIMED_FRACTION = 0.1;
 

@@ -58,10 +58,7 @@ final class Applier {
                 applyRun(run, workingSet);
             } else {
                 isWaiting = true;
-                workingSet.loadFromStore(store, machine.getKeyspace(), () -> {
-                    applyRun(run, workingSet);
-                    resume();
-                });
+                workingSet.loadFromStore(store, machine.getKeyspace(), () -> continueRun(run, workingSet));
             }
         }
     }
@@ -93,15 +90,26 @@ final class Applier {
             List<ArcState> pieces = new ArrayList<>(0);
             Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet, pieces::add);
             if (outcome == null) {
-                if (offset == 0) {
+                List<DecodedEntry> remainder = run.subList(offset, run.size());
+                isWaiting = workingSet.startDeferredEvaluation(
+                        store, isEvaluated -> continueRun(isEvaluated ? remainder : List.of(), workingSet));
+                if (!isWaiting && offset == 0) {
                     throw new IllegalStateException("the working set of arc " + replica.getArcId()
                             + " lacks a document of entry " + (machine.getAppliedIndex() + 1));
                 }
                 break;
             }
             replica.onApplied(decoded.entry(), decoded.command(), outcome, pieces);
+            if (store.isBackedUp(1)) {
+                break; // Small patches can produce large documents.
+            }
         }
         store.submitIfFull();
+    }
+
+    private void continueRun(List<DecodedEntry> run, WorkingSet workingSet) {
+        resume();
+        applyRun(run, workingSet);
     }
 
     private void resume() {

@@ -26,23 +26,43 @@ final class MutationEvaluator {
     private final NavigableMap<Position, Document> pendingDocuments = new TreeMap<>();
     private final List<Interval> deletedSubtrees = new ArrayList<>();
     private final List<Mutation> effects = new ArrayList<>();
+    private final boolean isOnLoop;
     private long patchedBytes;
 
     /** {@code effects} are the puts and deletes to apply in order; none after a failure. */
     record Evaluation(List<Mutation> effects, Vote.@Nullable Failure failure) {}
 
-    /** Thrown when the working set, for lack of memory, omits a document that a patch needs. */
+    /**
+     * Thrown when the working set omits a document that a patch needs, for lack of memory, or when the evaluation has been
+     * handed to {@link WorkingSet#deferEvaluation}.
+     */
     static final class DocumentNotLoadedException extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
 
-    private MutationEvaluator(WorkingSet workingSet) {
+    private MutationEvaluator(WorkingSet workingSet, boolean isOnLoop) {
+        this.isOnLoop = isOnLoop;
         this.workingSet = workingSet;
     }
 
     /** Evaluates the parts of {@code mutations} that lie in {@code extent}. */
     static Evaluation evaluate(List<Mutation> mutations, Extent extent, WorkingSet workingSet) {
-        MutationEvaluator evaluator = new MutationEvaluator(workingSet);
+        Evaluation precomputed = workingSet.takeEvaluation();
+        if (precomputed != null) {
+            return precomputed;
+        }
+        try {
+            return evaluateWith(new MutationEvaluator(workingSet, true), mutations, extent);
+        } catch (DocumentNotLoadedException incomplete) {
+            if (workingSet.isOverPatchBudget()) {
+                workingSet.deferEvaluation(
+                        () -> evaluateWith(new MutationEvaluator(workingSet, false), mutations, extent));
+            }
+            throw incomplete;
+        }
+    }
+
+    private static Evaluation evaluateWith(MutationEvaluator evaluator, List<Mutation> mutations, Extent extent) {
         for (int index = 0; index < mutations.size(); index++) {
             Mutation mutation = mutations.get(index);
             try {
@@ -106,7 +126,7 @@ final class MutationEvaluator {
                             + Limits.MAX_BATCH_BYTES);
         }
         byte[] targetJson = target.json();
-        if (targetJson == null) {
+        if (targetJson == null || (isOnLoop && !workingSet.chargePatch(targetJson.length + patch.json().length))) {
             throw new DocumentNotLoadedException();
         }
         patchedBytes += targetJson.length;

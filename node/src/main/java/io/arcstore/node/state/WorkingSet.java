@@ -7,6 +7,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.port.DocumentCursor;
 import io.arcstore.node.port.StoreView;
+import io.arcstore.node.state.MutationEvaluator.Evaluation;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.Keyspace;
 import io.arcstore.protocol.Mutation;
@@ -21,6 +22,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * the disk. The state machine keeps it current as it applies the run.
  */
 public final class WorkingSet {
+    /** About 0.5 ms of merging. */
+    private static final int MAX_ON_LOOP_PATCH_BYTES = 64 << 10;
+
     private static final Document ABSENT = new Document(Mutation.ABSENT, null);
 
     private final NavigableMap<Position, Document> documents = new TreeMap<>();
@@ -37,6 +43,9 @@ public final class WorkingSet {
 
     private @Nullable Interval lastPositionQuery;
     private @Nullable Position lastPosition;
+    private long onLoopPatchBytes;
+    private @Nullable Supplier<Evaluation> deferredEvaluation;
+    private @Nullable Evaluation evaluation;
 
     /** {@code json} is null if the document is absent, if only its version is needed, or if the memory limit was reached. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -92,6 +101,53 @@ public final class WorkingSet {
                 positions.mapToLong(Position::getRootHash).toArray(),
                 view -> load(view, keyspace.lane()),
                 loaded -> onLoaded.run());
+    }
+
+    /**
+     * Computes the evaluation that the next entry has deferred on a worker thread, and returns false if there is none.
+     * Nothing else may use this object until {@code callback} runs. Its argument is true if that entry can then be
+     * applied, and false if the working set must be loaded again.
+     */
+    public boolean startDeferredEvaluation(BufferedStore store, Consumer<Boolean> callback) {
+        Supplier<Evaluation> task = deferredEvaluation;
+        if (task == null) {
+            return false;
+        }
+        deferredEvaluation = null;
+        onLoopPatchBytes = 0;
+        store.computeOffLoop(
+                () -> {
+                    try {
+                        evaluation = task.get();
+                        return true;
+                    } catch (MutationEvaluator.DocumentNotLoadedException notLoaded) {
+                        return false;
+                    }
+                },
+                callback);
+        return true;
+    }
+
+    /** Counts a patch of {@code byteCount} bytes, and returns whether the event loop may compute it. */
+    boolean chargePatch(int byteCount) {
+        onLoopPatchBytes += byteCount;
+        return !isOverPatchBudget();
+    }
+
+    boolean isOverPatchBudget() {
+        return onLoopPatchBytes > MAX_ON_LOOP_PATCH_BYTES;
+    }
+
+    void deferEvaluation(Supplier<Evaluation> task) {
+        deferredEvaluation = task;
+    }
+
+    /** Returns, once, the result of {@link #startDeferredEvaluation}. */
+    @Nullable
+    Evaluation takeEvaluation() {
+        Evaluation result = evaluation;
+        evaluation = null;
+        return result;
     }
 
     Document get(Position position) {

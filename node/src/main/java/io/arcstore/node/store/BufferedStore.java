@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class BufferedStore {
     private final RootCache cache;
     private final long maxUnwrittenBytes;
     private final DeferredTask submitTask;
+    private final ComputeQueue computeQueue;
     /** For each bucket of root hashes, the number of the batch that last changed one of its roots. */
     private final long[] lastBatchNumbers = new long[ROOT_BUCKET_COUNT];
 
@@ -78,6 +80,7 @@ public final class BufferedStore {
 
     public BufferedStore(DocumentStore store, Scheduler scheduler, NodeOptions options) {
         this.store = store;
+        this.computeQueue = new ComputeQueue(store);
         this.scheduler = scheduler;
         this.cache = new RootCache(options.cacheBytes());
         this.maxUnwrittenBytes = Math.max(4 * BATCH_BYTES, options.retainedLogBytes() / 4);
@@ -213,6 +216,11 @@ public final class BufferedStore {
         StoreSnapshot snapshot = openSnapshot();
         snapshot.read(task, callback);
         snapshot.close();
+    }
+
+    /** Runs {@code task} on a worker thread, and then {@code callback} on the event loop. */
+    public <T> void computeOffLoop(Supplier<T> task, Consumer<T> callback) {
+        computeQueue.submitTask(task, callback);
     }
 
     private void change(Keyspace keyspace, Position position, StoreOperation operation, long byteCount) {

@@ -1,10 +1,10 @@
 package io.arcstore.node.write;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Fence;
 import io.arcstore.model.Placement;
+import io.arcstore.model.RootDepths;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
@@ -16,6 +16,7 @@ import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -52,17 +53,13 @@ public final class WriteService {
             responder.accept(refusals.createOverloaded(write.arcId()));
             return;
         }
-        try {
-            WriteValidator.validate(
-                    write, context.topology().get().getSettings().rootDepths());
-        } catch (ArcstoreException invalid) {
-            responder.accept(refusals.create(
-                    write.arcId(),
-                    null,
-                    new Outcome.Refused(invalid.getCode(), String.valueOf(invalid.getMessage()), true)));
-            return;
+        RootDepths rootDepths = context.topology().get().getSettings().rootDepths();
+        PendingWrite pending = new PendingWrite(replica, write, responder);
+        if (WriteValidator.isLarge(write)) {
+            context.store().computeOffLoop(() -> WriteValidator.findRefusal(write, rootDepths), pending::onValidated);
+        } else {
+            pending.onValidated(WriteValidator.findRefusal(write, rootDepths));
         }
-        new PendingWrite(replica, write, responder).admit();
     }
 
     private final class PendingWrite {
@@ -77,6 +74,14 @@ public final class WriteService {
             this.replica = replica;
             this.write = write;
             this.responder = responder;
+        }
+
+        void onValidated(Optional<Outcome.Refused> refusal) {
+            if (refusal.isPresent()) {
+                responder.accept(refusals.create(write.arcId(), null, refusal.get()));
+            } else {
+                admit();
+            }
         }
 
         void admit() {

@@ -8,16 +8,42 @@ import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.json.JsonDocuments;
+import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import java.util.List;
+import java.util.Optional;
 
 /** Checks everything about a write that does not depend on the state, so that no invalid entry reaches a log. */
 final class WriteValidator {
+    /** About 0.3 ms of parsing. */
+    private static final int MAX_ON_LOOP_BYTES = 64 << 10;
+
+    /** The check of one position takes as long as parsing this many bytes. */
+    private static final int POSITION_COST_BYTES = 200;
+
     private WriteValidator() {}
 
-    /** Throws an {@link ArcstoreException} that names the first problem. */
-    static void validate(Request.Write write, RootDepths rootDepths) {
+    /** Returns whether validating {@code write} would delay the other requests of the event loop. */
+    static boolean isLarge(Request.Write write) {
+        long byteCount = 0;
+        for (Mutation mutation : write.mutations()) {
+            byteCount += POSITION_COST_BYTES + mutation.json().length;
+        }
+        return byteCount > MAX_ON_LOOP_BYTES;
+    }
+
+    /** Returns a final refusal that names the first problem. Runs on any thread. */
+    static Optional<Outcome.Refused> findRefusal(Request.Write write, RootDepths rootDepths) {
+        try {
+            validate(write, rootDepths);
+            return Optional.empty();
+        } catch (ArcstoreException invalid) {
+            return Optional.of(new Outcome.Refused(invalid.getCode(), String.valueOf(invalid.getMessage()), true));
+        }
+    }
+
+    private static void validate(Request.Write write, RootDepths rootDepths) {
         List<Mutation> mutations = write.mutations();
         if (mutations.isEmpty() || mutations.size() > Limits.MAX_BATCH_OPERATIONS) {
             throw new ArcstoreException(
