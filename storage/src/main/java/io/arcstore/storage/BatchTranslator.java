@@ -174,6 +174,7 @@ final class BatchTranslator {
             countChanges();
             usage.recordRangeDeletion(deletion.arcId(), lane, interval);
             reclaimer.recordRangeDeletion(range);
+            emptyIntervalTracker.recordRangeDeletion(range);
             return;
         }
         byteCounts.keySet().removeIf(position -> isRangeDeleted(lane, position));

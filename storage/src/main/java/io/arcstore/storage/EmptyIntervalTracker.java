@@ -13,11 +13,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the intervals that long runs of point deletions have emptied, so that a scan seeks past their tombstones before
- * any compaction. Only the writer thread uses it. See journal/storage-deletions.md.
+ * Finds the intervals that deletions have emptied, so that a scan seeks past their tombstones before any compaction. Only
+ * the writer thread uses it. See journal/storage-deletions.md.
  *
- * <p>An interval is listed only after a scan of the latest state found no document in it, and is removed by the first put
- * into it. Each snapshot carries the intervals of its own state. Losing an interval, as in a restart, only costs time.
+ * <p>An interval is listed only after it was deleted whole or a scan of the latest state found no document in it, and is
+ * removed by the first put into it. Each snapshot carries the intervals of its own state. Losing an interval, as in a
+ * restart, only costs time.
  */
 final class EmptyIntervalTracker {
     static final int DELETIONS_PER_PROBE = 64;
@@ -53,6 +54,15 @@ final class EmptyIntervalTracker {
         runs.putLast(root, run);
         if (run.deletionCount() % DELETIONS_PER_PROBE == 0) {
             rootsToProbe.add(root);
+        }
+    }
+
+    /** Lists a deleted range that is inside one root. The puts that follow it must be recorded afterwards. */
+    void recordRangeDeletion(KeyRange range) {
+        long rootHash = range.interval().start().getRootHash();
+        if (rootHash == range.interval().end().getRootHash()) {
+            emptyIntervals.putLast(new RootKey(range.lane(), rootHash), List.of(range.interval()));
+            immutableCopy = null;
         }
     }
 

@@ -32,6 +32,11 @@ final class DeletionBenchmark {
                 store.putDocument(encodeOrder(order));
                 addShopperWrite(store, order);
             }
+            // Links the deletion path, so that the first scan does not measure the JVM.
+            for (int index = 0; index < 2 * EmptyIntervalTracker.DELETIONS_PER_PROBE; index++) {
+                store.addOperation(new DeleteDocument(ARC_ID, 0, encodePath("users/0/orders/" + index)));
+                store.writeBatch();
+            }
             store.writeBatch();
             store.awaitCompactions();
             printState(store, "before", 10_001);
