@@ -70,6 +70,17 @@ public final class PositionCodec {
         return end < 0 ? position : position.getPrefix(end);
     }
 
+    /** Returns the number of segments of a document position. */
+    public static int countSegments(Position position) {
+        int count = 0;
+        for (int end = findSegmentEnd(position.bytes(), Position.HASH_BYTES);
+                end >= 0;
+                end = findSegmentEnd(position.bytes(), end)) {
+            count++;
+        }
+        return count;
+    }
+
     /** Returns the offset after the segment that starts at {@code start}, or -1 if no whole segment starts there. */
     public static int findSegmentEnd(byte[] bytes, int start) {
         if (start >= bytes.length) {

@@ -1,217 +1,151 @@
 package io.arcstore.node.store;
 
-import io.arcstore.model.Interval;
-import io.arcstore.model.Limits;
-import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
-import io.arcstore.node.port.DocumentCursor;
 import io.arcstore.node.port.StoreOperation;
-import io.arcstore.node.port.StoreOperation.DeleteDocument;
-import io.arcstore.node.port.StoreOperation.DeleteInterval;
-import io.arcstore.node.port.StoreOperation.PutDocument;
-import io.arcstore.node.port.StoreView;
 import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The recently read parts of one root: disjoint intervals, with every document in them as of the applied state. Writes
- * update it in place, so a page stays cached while orders arrive.
+ * The recently read parts of one root, as of the applied state. Writes are queued and merged by the next read, so a page
+ * stays cached while orders arrive, and a write never pays for copying the root.
  */
 final class CachedRoot {
-    private static final int ROOT_OVERHEAD_BYTES = 200;
-    private static final int INTERVAL_OVERHEAD_BYTES = 160;
-    private static final int DOCUMENT_OVERHEAD_BYTES = 88;
+    private static final int MAX_ROOT_BYTES = 256 << 10;
+    private static final int ROOT_OVERHEAD_BYTES = 120;
+    private static final int CHANGE_OVERHEAD_BYTES = 128;
+
+    /** A root that gets more changes than this between two reads is dropped. */
+    private static final int MAX_QUEUED_CHANGES = 64;
+
+    /** A root is dropped when writes have made it this much larger than twice what reads asked for. */
+    private static final int GROWTH_ALLOWANCE_BYTES = 16 << 10;
 
     final long key;
-    /** For each store read in progress, the changes since it was requested. */
-    final List<List<StoreOperation>> pendingFills = new ArrayList<>(0);
-
-    private final List<Interval> intervals = new ArrayList<>(0);
-    private final List<StoredDocument> documents = new ArrayList<>(0);
-    private long documentBytes;
-    /** The size after the last fill. */
-    long filledBytes;
-
     boolean isReferenced;
+
+    /** The array of a {@link PackedRoot}, held directly to save a cache miss. */
+    private byte[] packedBytes = PackedRoot.EMPTY.bytes();
+
+    private @Nullable List<StoreOperation> queuedChanges;
+    private int queuedBytes;
+    private int maxPackedBytes;
+
+    /** For each store read in progress, the changes since it was requested. */
+    private List<Fill> pendingFills = List.of();
+
+    /** A store read that will see every change so far, and perhaps later ones. */
+    static final class Fill {
+        private final List<StoreOperation> laterChanges = new ArrayList<>(0);
+    }
 
     CachedRoot(long key) {
         this.key = key;
     }
 
-    long getByteCount() {
-        return ROOT_OVERHEAD_BYTES + (long) intervals.size() * INTERVAL_OVERHEAD_BYTES + documentBytes;
-    }
-
-    void clear() {
-        intervals.clear();
-        documents.clear();
-        documentBytes = 0;
+    int getByteCount() {
+        return ROOT_OVERHEAD_BYTES + packedBytes.length + queuedBytes;
     }
 
     /** Returns the results of {@code scans}, or null if they depend on positions outside the cached intervals. */
     @Nullable
-    List<ScanResult> scan(List<Scan> scans) {
-        View view = new View();
-        List<ScanResult> results =
-                ScanExecutor.runScans(view, 0, scans, Limits.MAX_REPLY_BYTES - Limits.MAX_DOCUMENT_BYTES);
-        return view.hasMissed ? null : results;
-    }
-
-    void fill(KnownInterval known) {
-        Interval merged = known.interval();
-        int index = removeDocuments(merged);
-        documents.addAll(index, known.documents());
-        known.documents().forEach(document -> documentBytes += getCachedBytes(document));
-        for (Iterator<Interval> iterator = intervals.iterator(); iterator.hasNext(); ) {
-            Interval other = iterator.next();
-            if (!other.end().isBefore(merged.start()) && !merged.end().isBefore(other.start())) {
-                merged = new Interval(
-                        Position.min(merged.start(), other.start()), Position.max(merged.end(), other.end()));
-                iterator.remove();
-            }
+    List<ScanResult> runScans(List<Scan> scans) {
+        if (queuedChanges != null) {
+            finishEdit(startEdit());
         }
-        intervals.add(merged);
-    }
-
-    void apply(StoreOperation change) {
-        switch (change) {
-            case PutDocument put -> putDocument(put.document());
-            case DeleteDocument delete -> removeDocuments(Interval.ofDocument(delete.position()));
-            case DeleteInterval delete -> removeDocuments(delete.interval());
-            default -> throw new IllegalArgumentException("expected a change of documents, but got " + change);
-        }
-    }
-
-    private void putDocument(StoredDocument document) {
-        if (findInterval(document.position(), false) == null) {
-            return;
-        }
-        int index = findIndex(document.position());
-        if (index < documents.size() && documents.get(index).position().equals(document.position())) {
-            documentBytes -= getCachedBytes(documents.set(index, document));
-        } else {
-            documents.add(index, document);
-        }
-        documentBytes += getCachedBytes(document);
-    }
-
-    /** Removes the documents of {@code interval} and returns the index at which they were. */
-    private int removeDocuments(Interval interval) {
-        int index = findIndex(interval.start());
-        List<StoredDocument> removed = documents.subList(index, Math.max(index, findIndex(interval.end())));
-        removed.forEach(document -> documentBytes -= getCachedBytes(document));
-        removed.clear();
-        return index;
-    }
-
-    /** Returns the cached interval that holds {@code boundary} or, with {@code isEnd}, the positions just before it. */
-    private @Nullable Interval findInterval(Position boundary, boolean isEnd) {
-        for (Interval interval : intervals) {
-            if (isEnd
-                    ? interval.start().isBefore(boundary) && !interval.end().isBefore(boundary)
-                    : interval.contains(boundary)) {
-                return interval;
-            }
-        }
-        return null;
-    }
-
-    /** Returns the index of the first document that is not before {@code boundary}. */
-    private int findIndex(Position boundary) {
-        int low = 0;
-        int high = documents.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (documents.get(middle).position().isBefore(boundary)) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
-    }
-
-    private static long getCachedBytes(StoredDocument document) {
-        return (long) document.getByteCount() + DOCUMENT_OVERHEAD_BYTES;
-    }
-
-    /** Answers as if nothing existed outside the cached intervals, and records when that was relied on. */
-    private final class View implements StoreView {
-        boolean hasMissed;
-
-        @Override
-        public @Nullable StoredDocument findDocument(int lane, Position position) {
-            int index = findIndex(position);
-            if (index < documents.size() && documents.get(index).position().equals(position)) {
-                return documents.get(index);
-            }
-            hasMissed |= findInterval(position, false) == null;
+        if ((long) scans.size() * packedBytes.length > BufferedStore.MAX_SCAN_BYTES) {
             return null;
         }
-
-        @Override
-        public DocumentCursor openCursor(int lane, Interval interval, boolean isDescending) {
-            Interval cached = findInterval(isDescending ? interval.end() : interval.start(), isDescending);
-            if (cached == null) {
-                return new Cursor(this, 0, 0, isDescending, false);
+        PackedRoot packed = new PackedRoot(packedBytes);
+        List<ScanResult> results = new ArrayList<>(scans.size());
+        for (Scan scan : scans) {
+            ScanResult result = packed.runScan(scan);
+            if (result == null) {
+                return null;
             }
-            Interval available = cached.intersect(interval);
-            return new Cursor(
-                    this,
-                    findIndex(available.start()),
-                    findIndex(available.end()),
-                    isDescending,
-                    cached.encloses(interval));
+            results.add(result);
+        }
+        return results;
+    }
+
+    void applyChange(StoreOperation change) {
+        pendingFills.forEach(fill -> fill.laterChanges.add(change));
+        if (maxPackedBytes == 0) {
+            return;
+        }
+        if (change instanceof StoreOperation.PutDocument put) {
+            if (!new PackedRoot(packedBytes).coversPosition(put.document().position())) {
+                return;
+            }
+            queuedBytes += put.document().getByteCount();
+        }
+        if (queuedChanges == null) {
+            queuedChanges = new ArrayList<>(2);
+        }
+        queuedChanges.add(change);
+        queuedBytes += CHANGE_OVERHEAD_BYTES;
+        if (queuedChanges.size() > MAX_QUEUED_CHANGES || queuedBytes > MAX_ROOT_BYTES) {
+            clear();
         }
     }
 
-    /** Iterates over the document indexes from {@code low} (inclusive) to {@code high} (exclusive). */
-    private final class Cursor implements DocumentCursor {
-        private final View view;
-        private final boolean isDescending;
-        private final boolean isComplete;
-        private int low;
-        private int high;
-        private int current;
-
-        Cursor(View view, int low, int high, boolean isDescending, boolean isComplete) {
-            this.view = view;
-            this.low = low;
-            this.high = high;
-            this.isDescending = isDescending;
-            this.isComplete = isComplete;
+    Fill startFill() {
+        Fill fill = new Fill();
+        if (pendingFills.isEmpty()) {
+            pendingFills = new ArrayList<>(1);
         }
+        pendingFills.add(fill);
+        return fill;
+    }
 
-        @Override
-        public @Nullable Position advance() {
-            if (low >= high) {
-                view.hasMissed |= !isComplete;
-                return null;
-            }
-            current = isDescending ? --high : low++;
-            return getDocument().position();
+    /** Caches what the store read has seen, and repeats the later changes, which is harmless for those that it has seen. */
+    void finishFill(Fill fill, List<KnownInterval> knownIntervals) {
+        pendingFills.remove(fill);
+        if (pendingFills.isEmpty()) {
+            pendingFills = List.of();
         }
-
-        @Override
-        public StoredDocument getDocument() {
-            return documents.get(current);
-        }
-
-        @Override
-        public void skipTo(Position boundary) {
-            if (isDescending) {
-                high = Math.min(high, findIndex(boundary));
-            } else {
-                low = Math.max(low, findIndex(boundary));
+        long knownBytes = 0;
+        for (KnownInterval known : knownIntervals) {
+            for (StoredDocument document : known.documents()) {
+                knownBytes += document.getByteCount();
             }
         }
+        if (knownBytes <= MAX_ROOT_BYTES && fill.laterChanges.size() <= 4 * MAX_QUEUED_CHANGES) {
+            RootEditor editor = startEdit();
+            knownIntervals.forEach(editor::addInterval);
+            fill.laterChanges.forEach(editor::applyChange);
+            maxPackedBytes = MAX_ROOT_BYTES;
+            finishEdit(editor);
+            maxPackedBytes = Math.min(maxPackedBytes, 2 * packedBytes.length + GROWTH_ALLOWANCE_BYTES);
+        }
+    }
 
-        @Override
-        public void close() {}
+    private RootEditor startEdit() {
+        RootEditor editor = new RootEditor(new PackedRoot(packedBytes));
+        if (queuedChanges != null) {
+            queuedChanges.forEach(editor::applyChange);
+        }
+        return editor;
+    }
+
+    private void finishEdit(RootEditor editor) {
+        setContent(editor.pack());
+        if (packedBytes.length > maxPackedBytes) {
+            clear();
+        }
+    }
+
+    private void clear() {
+        setContent(PackedRoot.EMPTY);
+        maxPackedBytes = 0;
+    }
+
+    private void setContent(PackedRoot packed) {
+        packedBytes = packed.bytes();
+        queuedChanges = null;
+        queuedBytes = 0;
     }
 }

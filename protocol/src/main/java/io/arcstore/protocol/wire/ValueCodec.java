@@ -127,6 +127,10 @@ interface ValueCodec {
         public void write(@Nullable Object value, ByteBuf output) {
             List<?> list = (List<?>) Objects.requireNonNull(value);
             Primitives.writeInt(list.size(), output);
+            if (list instanceof EncodedList<?> encoded) {
+                encoded.writeElements(output);
+                return;
+            }
             for (Object item : list) {
                 element.write(item, output);
             }
