@@ -24,6 +24,9 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     /** A segment ends with the first group that reaches this offset. */
     private static final long SEGMENT_BYTES = 16 << 20;
 
+    private static final long MAX_SYNC_INTERVAL_NANOS = 2_000_000;
+    private static final int RECORDS_PER_SECOND_AT_MAX_INTERVAL = 2000;
+
     private final long segmentBytes;
     private final CallbackDispatcher dispatcher;
     private final WorkerPool writer;
@@ -35,7 +38,8 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
 
     // Owned by the writer thread after the replay.
     private final SegmentFiles files;
-    private final SyncPacer pacer = new SyncPacer(System.nanoTime());
+    private final BatchPacer pacer =
+            new BatchPacer(MAX_SYNC_INTERVAL_NANOS, 0, RECORDS_PER_SECOND_AT_MAX_INTERVAL, System.nanoTime());
     private final NavigableMap<Long, Long> sequenceByFirstMarker = new TreeMap<>();
     private @Nullable SegmentWriter segment;
     private long committedRecordCount;
@@ -129,7 +133,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         Group group = takePendingGroup();
         SegmentWriter current = Objects.requireNonNull(segment, "append was called before replay");
         if (!group.records().isEmpty()) {
-            pacer.recordSync(System.nanoTime(), group.records().size());
+            pacer.recordBatch(System.nanoTime(), group.records().size());
             current.commitGroup(group.records());
             committedRecordCount += group.records().size();
         }

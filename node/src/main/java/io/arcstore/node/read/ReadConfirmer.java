@@ -15,10 +15,12 @@ import io.arcstore.raft.Replica;
 import io.arcstore.raft.Voter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -30,10 +32,15 @@ public final class ReadConfirmer {
     /** The time after which a barrier fails, so that its client tries elsewhere. */
     public static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final long HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     /** How long a barrier waits for entries, which may never commit, before it probes again. */
     private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+    /**
+     * A round is hedged after this many sweeps, or half as many if its witness is silent. Sweeps are counted instead of
+     * time, so that a busy event loop does not take its own delay for that of the witness.
+     */
+    private static final int HEDGE_SWEEPS = 6;
 
     private static final int MAX_PROBING_BARRIERS = 16_384;
 
@@ -46,6 +53,7 @@ public final class ReadConfirmer {
     /** Starts at a random value, so that a reply to an earlier incarnation matches no round. */
     private long nextRoundId;
 
+    private final Set<String> witnessesSinceSweep = new HashSet<>();
     private int probingCount;
 
     private record Probe(ReadBarrier barrier, int attempt) {
@@ -59,6 +67,7 @@ public final class ReadConfirmer {
         final List<Probe> probes = new ArrayList<>();
         final List<ProbeQuery> queries = new ArrayList<>();
         long sentNanos;
+        int sweepCount;
         boolean isHedged;
 
         Round(String witnessId) {
@@ -102,6 +111,7 @@ public final class ReadConfirmer {
             return;
         }
         sentRounds.remove(reply.round());
+        witnessesSinceSweep.add(witnessId);
         overdueRounds.remove(witnessId);
         for (int index = 0; index < round.probes.size(); index++) {
             Probe probe = round.probes.get(index);
@@ -284,10 +294,12 @@ public final class ReadConfirmer {
     private void sweep() {
         long nowNanos = context.getNanos();
         for (Round round : sentRounds.values()) {
-            if (!round.isHedged && nowNanos - round.sentNanos >= HEDGE_NANOS) {
+            round.sweepCount += witnessesSinceSweep.contains(round.witnessId) ? 1 : 2;
+            if (!round.isHedged && round.sweepCount >= HEDGE_SWEEPS) {
                 hedge(round);
             }
         }
+        witnessesSinceSweep.clear();
         endRounds(round -> nowNanos - round.sentNanos >= TIMEOUT_NANOS / 2);
         if (!sentRounds.isEmpty()) {
             sweepTask.request();

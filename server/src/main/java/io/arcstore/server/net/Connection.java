@@ -246,6 +246,7 @@ final class Connection extends ByteToMessageDecoder {
         }
         if (availableBytes >= bodyLength) {
             isReceivingLargeFrame = false;
+            loop.getEventLoop().countFrame();
             session.onFrame(input.skipBytes(Frames.LENGTH_BYTES).readSlice(bodyLength));
         }
     }

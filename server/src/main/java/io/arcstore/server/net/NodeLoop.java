@@ -1,11 +1,6 @@
 package io.arcstore.server.net;
 
 import io.arcstore.protocol.Scheduler;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -21,9 +16,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     /** Tasks that keep deferring further tasks yield to the sockets after this many rounds. */
     private static final int MAX_DEFERRED_ROUNDS = 8;
 
-    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("arcstore-node", true), EpollIoHandler.newFactory());
-    private final EventLoop eventLoop = group.next();
+    private final PacedEventLoop eventLoop = new PacedEventLoop();
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
@@ -79,10 +72,10 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     @Override
     public void close() {
         isStopped = true;
-        var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+        var _ = eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
-    EventLoop getEventLoop() {
+    PacedEventLoop getEventLoop() {
         return eventLoop;
     }
 

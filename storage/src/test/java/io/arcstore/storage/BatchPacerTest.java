@@ -4,29 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class SyncPacerTest {
-    private final SyncPacer pacer = new SyncPacer(0);
+class BatchPacerTest {
+    private final BatchPacer pacer = new BatchPacer(2_000_000, 0, 2000, 0);
     private long nowNanos;
 
     @Test
     void sparseAppendsAreNotDelayed() {
-        recordSyncs(2_000_000, 1);
+        recordBatches(2_000_000, 1);
         assertThat(pacer.getDelayNanos(nowNanos + 2_000_000)).isZero();
     }
 
     @Test
     void busyLogWaitsForTheMaximumIntervalAndRecoversWhenIdle() {
-        recordSyncs(1_000_000, 17);
-        assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(SyncPacer.MAX_INTERVAL_NANOS);
-        assertThat(pacer.getDelayNanos(nowNanos + SyncPacer.MAX_INTERVAL_NANOS)).isZero();
-        recordSyncs(10_000_000, 1);
+        recordBatches(1_000_000, 17);
+        assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(2_000_000);
+        assertThat(pacer.getDelayNanos(nowNanos + 2_000_000)).isZero();
+        recordBatches(10_000_000, 1);
         assertThat(pacer.getDelayNanos(nowNanos)).isLessThan(200_000);
     }
 
-    private void recordSyncs(long intervalNanos, int recordCount) {
+    private void recordBatches(long intervalNanos, int recordCount) {
         for (int index = 0; index < 100; index++) {
             nowNanos += intervalNanos;
-            pacer.recordSync(nowNanos, recordCount);
+            pacer.recordBatch(nowNanos, recordCount);
         }
     }
 }

@@ -1,0 +1,44 @@
+package io.arcstore.server.net;
+
+import io.arcstore.storage.BatchPacer;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * An event loop that, under load, sleeps between two polls instead of waking for each packet. A system call costs more
+ * than a cached page, so this trades a fraction of a millisecond for larger batches; see journal/page-path.md.
+ */
+final class PacedEventLoop extends SingleThreadIoEventLoop {
+    private static final long MAX_INTERVAL_NANOS = Long.getLong("x.pace", 400_000);
+
+    /** Above the rate of a client that waits for each answer, which would gain nothing from the delay. */
+    private static final int MIN_FRAMES_PER_SECOND = 8_000;
+
+    private static final int MAX_FRAMES_PER_SECOND = 20_000;
+
+    private final BatchPacer pacer =
+            new BatchPacer(MAX_INTERVAL_NANOS, MIN_FRAMES_PER_SECOND, MAX_FRAMES_PER_SECOND, System.nanoTime());
+    private int frameCount;
+
+    PacedEventLoop() {
+        super(null, new DefaultThreadFactory("arcstore-node", true), EpollIoHandler.newFactory());
+    }
+
+    void countFrame() {
+        frameCount++;
+    }
+
+    @Override
+    protected int runIo() {
+        LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
+        long startNanos = System.nanoTime();
+        int eventCount = super.runIo();
+        if (frameCount > 0) {
+            pacer.recordBatch(startNanos, frameCount);
+            frameCount = 0;
+        }
+        return eventCount;
+    }
+}
