@@ -63,7 +63,7 @@ final class Follower {
         return Math.min(verifiedIndex, replica.persistence.getDurableIndex());
     }
 
-    private void acknowledge(String leaderId) {
+    void acknowledge(String leaderId) {
         acknowledgedIndex = getMatchIndex();
         replica.host.send(
                 leaderId,

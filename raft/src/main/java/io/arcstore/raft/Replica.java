@@ -116,6 +116,8 @@ public final class Replica {
                 becomeLeader(null);
             } else if (!firstLeader.nodeId().equals(self.nodeId())) {
                 leaderId = firstLeader.nodeId();
+                // The first append of the leader is dropped if it arrives before the split is applied here.
+                follower.acknowledge(leaderId);
             }
         }
     }

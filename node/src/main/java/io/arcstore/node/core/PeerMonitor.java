@@ -21,6 +21,9 @@ public final class PeerMonitor {
     public static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+    /** A peer that only ever replies has lost its timers, and so cannot do the work of a leader. */
+    private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** How long a peer is reachable before it is given leaderships, so that a flapping node is not. */
     private static final long STABLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -40,6 +43,7 @@ public final class PeerMonitor {
         NodeHealth health = NodeHealth.HEALTHY;
         long reachabilityChangeNanos;
         long lastFrameNanos;
+        long lastHeartbeatNanos;
         long incarnation;
         long leadershipDigest;
         boolean isSharingArc;
@@ -98,7 +102,10 @@ public final class PeerMonitor {
         for (Peer peer : List.copyOf(peers.values())) {
             if (wasPaused) {
                 peer.lastFrameNanos = nowNanos;
+                peer.lastHeartbeatNanos = nowNanos;
             }
+            peer.isHearingThisNode &=
+                    !peer.isSharingArc || nowNanos - peer.lastHeartbeatNanos < HEARTBEAT_TIMEOUT_NANOS;
             peer.isHeard &= nowNanos - peer.lastFrameNanos < SILENCE_TIMEOUT_NANOS;
             if (leadershipDigests.containsKey(peer.id) && !peer.isSharingArc) {
                 peer.reachabilityChangeNanos = nowNanos;
@@ -131,6 +138,7 @@ public final class PeerMonitor {
         Peer peer = getPeer(peerId);
         peer.isHearingThisNode = heartbeat.isReceiving();
         peer.health = heartbeat.health();
+        peer.lastHeartbeatNanos = peer.lastFrameNanos;
         updateState(peer, false);
         if (heartbeat.isPeriodic() && !peer.isSharingArc) {
             sendHeartbeat(peer);

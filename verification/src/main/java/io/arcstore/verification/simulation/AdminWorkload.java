@@ -26,6 +26,7 @@ final class AdminWorkload {
         PREFER_LEADER,
         RANGE_SPLIT,
         STRIPE_SPLIT,
+        REQUESTED_SPLIT,
         DRAIN,
         ADD_NODE,
         REMOVE_NODE,
@@ -55,6 +56,7 @@ final class AdminWorkload {
         enableAction(Action.RANGE_SPLIT, 0.5, 3);
 
         enableAction(Action.STRIPE_SPLIT, 0.4, 1);
+        enableAction(Action.REQUESTED_SPLIT, 0.15, 1);
         enableAction(Action.DRAIN, 0.3, 1);
         enableAction(Action.ADD_NODE, 0.1, 1);
         enableAction(Action.REMOVE_NODE, 0.1, 1);
@@ -118,6 +120,13 @@ final class AdminWorkload {
             case PREFER_LEADER -> operator.orderLeader(arc.id(), random.drawElement(arc.owners()));
             case RANGE_SPLIT -> operator.orderRangeSplit(coordinate);
             case STRIPE_SPLIT -> operator.orderStripeSplit(root + "/orders", random.nextInt(2, 4));
+            case REQUESTED_SPLIT ->
+                operator.callController(
+                        random.nextBoolean()
+                                ? new ControllerRequest.SplitRoot(
+                                        root, new ControllerRequest.EqualPieces(random.nextInt(2, 5)))
+                                : new ControllerRequest.SplitRoot(
+                                        root + "/orders", new ControllerRequest.Stripes(random.nextInt(2, 4))));
             case DRAIN ->
                 operator.requestDrain(random.drawElements(memberIds, random.drawBoundaryBiased(1, memberIds.size())));
             case ADD_NODE ->

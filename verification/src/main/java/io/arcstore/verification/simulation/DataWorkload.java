@@ -127,7 +127,8 @@ final class DataWorkload {
                 .toList();
         Reply<Long> reply = client.write(mutations);
         reply.addListener(() -> {
-            if (reply.findValue() instanceof Long version) {
+            Long version = reply.findValue();
+            if (version != null) {
                 mutations.stream()
                         .filter(mutation -> mutation.value() != null)
                         .forEach(mutation -> knownVersions.put(mutation.coordinate(), version));
@@ -148,9 +149,8 @@ final class DataWorkload {
 
     private void followCursor(SimulatedClient client, SubringQuery query, Reply<Page> reply) {
         reply.addListener(() -> {
-            if (reply.findValue() instanceof Page page
-                    && page.subrings().getFirst().cursor() != null
-                    && random.drawChance(0.7)) {
+            Page page = reply.findValue();
+            if (page != null && page.subrings().getFirst().cursor() != null && random.drawChance(0.7)) {
                 followCursor(
                         client,
                         query,

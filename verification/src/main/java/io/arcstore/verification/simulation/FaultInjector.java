@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 
 /** Injects overlapping faults. Each seed draws its own subset of {@link FaultKind}, rate and durations. */
 final class FaultInjector {
-    private static final Runnable NO_REPAIR = () -> {};
 
     private final SimulatedCluster cluster;
     private final Environment environment;
@@ -107,7 +106,7 @@ final class FaultInjector {
                 .events()
                 .schedule(
                         durationNanos,
-                        () -> Objects.requireNonNullElse(repairs.remove(faultId), NO_REPAIR)
+                        () -> Objects.requireNonNullElse(repairs.remove(faultId), () -> {})
                                 .run());
     }
 
@@ -164,7 +163,7 @@ final class FaultInjector {
                 random.drawElements(nodes, random.nextBoolean() ? nodes.size() : random.nextInt(2, 4))) {
             scheduleRepair(stopNode(node, node::cutPower));
         }
-        return NO_REPAIR;
+        return () -> {};
     }
 
     /** Passes {@code registrar} an action that kills the node and schedules its restart. */
@@ -186,7 +185,7 @@ final class FaultInjector {
 
     private Runnable jumpClock(EventLoop loop) {
         loop.jumpClock(random.drawLogUniform(MILLISECOND, 1000 * SECOND), random.nextLong(-3_600_000, 3_600_000));
-        return NO_REPAIR;
+        return () -> {};
     }
 
     private Runnable partitionHosts(boolean isOneWay) {
@@ -206,7 +205,7 @@ final class FaultInjector {
                 network.reportReset(peerId, nodeId);
             }
         }
-        return NO_REPAIR;
+        return () -> {};
     }
 
     private Runnable degradeNetwork() {

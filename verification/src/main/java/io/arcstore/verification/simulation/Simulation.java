@@ -123,6 +123,7 @@ public final class Simulation {
             diskReplacer.replaceAllButOneCopy();
         } else if (percentile < 45 && config.settings().replicationFactor() > 1) {
             new MinorityOutage(cluster, data.getRoots(), config.options().demotionNanos()).runOutage(faults);
+            cluster.runFor(SETTLE_NANOS);
         }
         checker.awaitConvergence();
     }

@@ -16,6 +16,6 @@ public record SimulationResult(
         @Nullable Throwable failure) {
     /** Returns the command, run from the root of the repository, that repeats this run and prints its trace. */
     public String getReplayCommand() {
-        return "verification/simulate --seed " + seed + " --trace";
+        return "scripts/simulate --seed " + seed + " --trace";
     }
 }

@@ -77,7 +77,10 @@ class SimulationTest {
 
     /** The bugs behind these seeds are in journal/simulator-bugs.md. */
     @ParameterizedTest
-    @ValueSource(longs = {10, 19, 52, 114, 151, 241, 714, 1175, 1282, 1344, 2158, 2908, 3577, 3861, 3936, 7836, 12604})
+    @ValueSource(
+            longs = {
+                10, 19, 33, 52, 114, 151, 241, 714, 1175, 1282, 1344, 2158, 2908, 3577, 3861, 3936, 7836, 8283, 12604
+            })
     void seedThatOnceFailedPasses(long seed) {
         runPassingSeed(seed);
     }

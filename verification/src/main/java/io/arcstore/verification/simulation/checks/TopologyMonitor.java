@@ -30,9 +30,10 @@ final class TopologyMonitor {
         }
         highestEpochs.put(nodeId, topology.getEpoch());
         Topology known = topologies.putIfAbsent(topology.getEpoch(), topology);
+        Topology previous = topologies.get(topology.getEpoch() - 1);
         if (known != null) {
             checkEqual(known, topology, nodeId);
-        } else if (topologies.get(topology.getEpoch() - 1) instanceof Topology previous) {
+        } else if (previous != null) {
             countCompletedOrders(previous, topology);
             if (previous.getCluster().isDraining() && !topology.getCluster().isDraining()) {
                 checkResume(previous);

@@ -61,8 +61,8 @@ final class WriteMonitor {
     }
 
     private void checkFence(ArcReplica replica) {
-        if (replica.findMachine() instanceof ArcStateMachine machine
-                && machine.getArc().fence().isClosed()) {
+        ArcStateMachine machine = replica.findMachine();
+        if (machine != null && machine.getArc().fence().isClosed()) {
             ClosedFence fence =
                     new ClosedFence(replica.getArcId(), machine.getArc().fence().epoch());
             long version = fencedVersions.computeIfAbsent(fence, _ -> machine.getLastVersion());

@@ -135,8 +135,9 @@ public final class ClusterInspector {
 
     private boolean hasCommittedSeat(String nodeId, Arc arc) {
         ArcReplica replica = findReplica(nodeId, arc.id());
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
         return replica != null
-                && replica.findMachine() instanceof ArcStateMachine machine
+                && machine != null
                 && machine.getArc().equals(arc)
                 && !machine.getMembership().isJoint()
                 && machine.getMembership().hasVoter(replica.getRaft().getSelf());
@@ -171,7 +172,8 @@ public final class ClusterInspector {
     private static String describeReplica(ArcReplica replica) {
         Replica raft = replica.getRaft();
         RaftLog log = raft.getLog();
-        String state = replica.findMachine() instanceof ArcStateMachine machine
+        ArcStateMachine machine = replica.findMachine();
+        String state = machine != null
                 ? "applied " + machine.getAppliedIndex() + " revision "
                         + machine.getArc().revision()
                         + (machine.getTransactions().isOpen() ? " " + machine.getTransactions() : "")

@@ -7,7 +7,6 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
@@ -103,13 +102,7 @@ public final class Operator {
     public Reply<Long> orderMove(long arcId, List<String> targetOwners) {
         return commitOrder(
                 "move arc " + arcId + " to " + targetOwners,
-                base -> base.findPlacement(arcId) instanceof Placement row
-                                && row.split() == null
-                                && targetOwners.stream()
-                                        .allMatch(nodeId ->
-                                                base.findMember(nodeId) instanceof Member member && !member.isLeaving())
-                        ? ManualOrders.draftMove(base, arcId, targetOwners)
-                        : null);
+                base -> canMove(base, arcId, targetOwners) ? ManualOrders.draftMove(base, arcId, targetOwners) : null);
     }
 
     public Reply<Long> orderLeader(long arcId, String nodeId) {
@@ -138,6 +131,15 @@ public final class Operator {
                 "split " + collection + " into " + stripeCount + " stripes",
                 cluster.getInspector().getPosition(collection + "/" + Character.toString(Character.MAX_CODE_POINT)),
                 (epoch, firstArcId) -> new Split.StripeSplit(epoch, firstArcId, position, stripeCount));
+    }
+
+    private static boolean canMove(Topology base, long arcId, List<String> targetOwners) {
+        Placement row = base.findPlacement(arcId);
+        return row != null
+                && row.split() == null
+                && targetOwners.stream()
+                        .map(base::findMember)
+                        .allMatch(member -> member != null && !member.isLeaving());
     }
 
     private Reply<Long> orderSplit(String description, Position position, BiFunction<Long, Long, Split> factory) {

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /**
  * An in-memory document store. A read runs later, on any version from the last one reported as written when it was
- * requested to the newest. A crash keeps any prefix of the batches that includes the flushed ones.
+ * requested to the newest. A crash keeps any prefix of the batches that includes the flushed ones, and any later import.
  */
 public final class SimulatedDocumentStore implements DocumentStore {
     private static final long MAX_MEASUREMENT_NANOS = 200 * MILLISECOND;
@@ -35,6 +35,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
     private final StoreContent initialContent;
     private final List<Version> versions = new ArrayList<>();
     private final Map<Long, TrackedArc> trackedArcs = new TreeMap<>();
+    private final List<Integer> importIndexes = new ArrayList<>();
     private int visibleIndex;
     private int durableIndex;
     private int openSnapshotCount;
@@ -73,7 +74,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     @Override
     public DocumentImport startImport(long arcId, int lane) {
-        List<StoreOperation> puts = new ArrayList<>();
+        List<StoreOperation.PutDocument> puts = new ArrayList<>();
         return new DocumentImport() {
             @Override
             public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
@@ -83,7 +84,14 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
             @Override
             public void commit() {
-                write(puts, () -> {});
+                for (StoreOperation.PutDocument put : puts) {
+                    if (getDocuments().findDocument(lane, put.document().position()) != null) {
+                        throw new IllegalStateException(
+                                "the imported position " + put.document().position() + " holds a document");
+                    }
+                }
+                importIndexes.add(versions.size());
+                write(List.copyOf(puts), () -> {});
             }
 
             @Override
@@ -148,6 +156,12 @@ public final class SimulatedDocumentStore implements DocumentStore {
         disk.coverage.add("unflushed_store_batches_dropped", versions.size() - 1 - lastIndex);
         StoreContent content = initialContent.copy();
         versions.subList(0, lastIndex + 1).forEach(version -> content.apply(version.batch(), version.documents()));
+        for (int index : importIndexes) {
+            if (index > lastIndex && disk.random.nextBoolean()) {
+                disk.coverage.increment("imports_ahead_of_dropped_batches");
+                versions.get(index).batch().forEach(put -> content.documents = content.documents.apply(put));
+            }
+        }
         return content;
     }
 
