@@ -170,12 +170,15 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (isClosed || channel == null || queuedRequests.isEmpty()) {
             return;
         }
-        isAwaitingInput = true;
         while (channel.isWritable() && !queuedRequests.isEmpty()) {
             ByteBuf output = channel.alloc().ioBuffer(OUTPUT_BUFFER_BYTES);
             // A buffer is passed on when half full, so that a small frame never makes it grow.
             while (output.writerIndex() < OUTPUT_BUFFER_BYTES / 2 && !queuedRequests.isEmpty()) {
-                Frames.writeFrame(Frames.REQUEST, queuedRequests.remove(), output);
+                RequestFrame frame = queuedRequests.remove();
+                if (router.confirmSending(frame.callId())) {
+                    Frames.writeFrame(Frames.REQUEST, frame, output);
+                    isAwaitingInput = true;
+                }
             }
             channel.write(output, channel.voidPromise());
         }

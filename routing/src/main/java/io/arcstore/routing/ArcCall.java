@@ -63,12 +63,20 @@ abstract class ArcCall extends Call {
     @Override
     final long advance(long nowNanos) {
         Arc arc = findArc();
+        boolean isFirstAttempt = lastArc == null;
         if (lastArc == null || arc.id() != lastArc.id() || arc.revision() != lastArc.revision()) {
             selection.clearRefusals();
         }
         lastArc = arc;
         Peer peer = selection.selectPeer(this, context.table().getRoute(arc), nowNanos);
         if (peer != null) {
+            if (isFirstAttempt && peer.queue.isTooLong(this, nowNanos)) {
+                complete(
+                        arc,
+                        Response.Refusal.of(
+                                ErrorCode.OVERLOADED, peer + " has more requests than it can answer in time"));
+                return deadlineNanos;
+            }
             Request request = createRequest(arc);
             if (request == null) {
                 complete(arc, Response.Refusal.of(ErrorCode.STALE_EPOCH, "arc " + arc.id() + " has changed"));

@@ -14,6 +14,9 @@ final class Attempt {
     /** The descriptor that the request was built from, if it addresses an arc. */
     final @Nullable Arc arc;
 
+    /** The number of pending attempts at the peer when this one was sent, itself included. */
+    int queueLength;
+
     boolean hasMarkedPeerSlow;
 
     Attempt(long callId, Call call, Peer peer, Request request, @Nullable Arc arc, long sentNanos) {

@@ -17,8 +17,8 @@ abstract class Call {
     final List<Attempt> pendingAttempts = new ArrayList<>(2);
 
     long wakeNanos;
-    /** The index among the active calls of the dispatcher, or -1 before the start and after the end. */
-    int activeIndex = -1;
+    long sequenceNumber;
+    boolean isFinished;
 
     Call(Dispatcher dispatcher, long timeoutNanos) {
         this.dispatcher = dispatcher;
@@ -37,6 +37,12 @@ abstract class Call {
 
     /** Reports the end of a call without an answer. {@code cause} completes a sentence such as "no answer ...". */
     abstract void onAbort(String cause);
+
+    final int compareWakeOrder(Call other) {
+        return wakeNanos != other.wakeNanos
+                ? Long.compare(wakeNanos, other.wakeNanos)
+                : Long.compare(sequenceNumber, other.sequenceNumber);
+    }
 
     final @Nullable Attempt findPendingAttempt(Peer peer) {
         for (int index = pendingAttempts.size() - 1; index >= 0; index--) {

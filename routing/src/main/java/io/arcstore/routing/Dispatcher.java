@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +22,25 @@ final class Dispatcher {
     private static final long MIN_SWEEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SWEEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LATE_SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long ABANDONED_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Scheduler scheduler;
     private final RequestSender sender;
     private final long originNanos;
     private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
-    private final List<Call> activeCalls = new ArrayList<>();
+    private final Map<Long, Abandoned> abandonedAttempts = new LinkedHashMap<>();
+    /** The next to wake comes first, so a sweep costs nothing for the calls that are not due. */
+    private final NavigableSet<Call> waitingCalls = new TreeSet<>(Call::compareWakeOrder);
+
+    private long callCount;
     private long nextCallId;
     private long sweepNanos = NEVER;
     private boolean wasSweepPostponed;
     private boolean isClosed;
+
+    /** An unanswered attempt of a call that no longer needs it. It still occupies the queue of its peer. */
+    private record Abandoned(Peer peer, long sentNanos, int queueLength) {}
 
     Dispatcher(Scheduler scheduler, RandomGenerator random, RequestSender sender) {
         this.scheduler = scheduler;
@@ -46,8 +56,7 @@ final class Dispatcher {
     }
 
     void start(Call call) {
-        call.activeIndex = activeCalls.size();
-        activeCalls.add(call);
+        call.sequenceNumber = ++callCount;
         advance(call, call.startNanos);
     }
 
@@ -55,37 +64,49 @@ final class Dispatcher {
         Attempt attempt = new Attempt(nextCallId++, call, peer, request, arc, nowNanos);
         attempts.put(attempt.callId, attempt);
         call.pendingAttempts.add(attempt);
+        int queueLength = peer.queue.addAttempt();
+        attempt.queueLength = arc == null ? QueueEstimate.UNSAMPLED : queueLength;
         sender.send(peer.address, peer.nodeId, attempt.callId, request);
     }
 
-    /** Ignores any later answer to the pending attempts of {@code call}. */
+    /** Withholds from {@code call} any later answer to its pending attempts. */
     void abandonAttempts(Call call) {
-        call.pendingAttempts.forEach(attempt -> attempts.remove(attempt.callId));
+        for (Attempt attempt : call.pendingAttempts) {
+            attempts.remove(attempt.callId);
+            abandonedAttempts.put(attempt.callId, new Abandoned(attempt.peer, attempt.sentNanos, attempt.queueLength));
+        }
         call.pendingAttempts.clear();
     }
 
     /** Ends {@code call}, which then gets no further event. */
     void finish(Call call) {
         abandonAttempts(call);
-        Call last = activeCalls.remove(activeCalls.size() - 1);
-        if (last.activeIndex != call.activeIndex) {
-            last.activeIndex = call.activeIndex;
-            activeCalls.set(call.activeIndex, last);
-        }
-        call.activeIndex = -1;
+        waitingCalls.remove(call);
+        call.isFinished = true;
+    }
+
+    boolean confirmSending(long callId) {
+        removeAbandoned(callId);
+        return attempts.containsKey(callId);
     }
 
     void onResponse(long callId, Response response) {
         Attempt attempt = removeAttempt(callId);
+        long nowNanos = getNanos();
         if (attempt != null) {
-            long nowNanos = getNanos();
-            attempt.peer.onAnswer(nowNanos);
+            attempt.peer.onAnswer(attempt.sentNanos, attempt.queueLength, nowNanos);
             attempt.call.onResponse(attempt, response, nowNanos);
             advance(attempt.call, nowNanos);
+            return;
+        }
+        Abandoned abandoned = removeAbandoned(callId);
+        if (abandoned != null) {
+            abandoned.peer().onAnswer(abandoned.sentNanos(), abandoned.queueLength(), nowNanos);
         }
     }
 
     void onFailure(long callId, boolean mayHaveArrived) {
+        removeAbandoned(callId);
         Attempt attempt = removeAttempt(callId);
         if (attempt != null) {
             attempt.peer.markDown();
@@ -95,6 +116,11 @@ final class Dispatcher {
     }
 
     void onDisconnected(String address, List<Long> unsentCallIds) {
+        abandonedAttempts.entrySet().stream()
+                .filter(entry -> entry.getValue().peer().address.equals(address))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::removeAbandoned);
         // Listed first, because an attempt that a callback starts uses the next connection.
         List<Attempt> affected = attempts.values().stream()
                 .filter(attempt -> attempt.peer.address.equals(address))
@@ -106,19 +132,39 @@ final class Dispatcher {
     /** Aborts every active call, and every call that starts later. */
     void close() {
         isClosed = true;
-        List.copyOf(activeCalls).forEach(call -> advance(call, getNanos()));
+        List.copyOf(waitingCalls).forEach(call -> advance(call, getNanos()));
     }
 
     private @Nullable Attempt removeAttempt(long callId) {
         Attempt attempt = attempts.remove(callId);
         if (attempt != null) {
             attempt.call.pendingAttempts.remove(attempt);
+            attempt.peer.queue.removeAttempt();
         }
         return attempt;
     }
 
+    private @Nullable Abandoned removeAbandoned(long callId) {
+        Abandoned abandoned = abandonedAttempts.remove(callId);
+        if (abandoned != null) {
+            abandoned.peer().queue.removeAttempt();
+        }
+        return abandoned;
+    }
+
+    private void expireAbandonedAttempts(long nowNanos) {
+        while (!abandonedAttempts.isEmpty()) {
+            Map.Entry<Long, Abandoned> oldest =
+                    abandonedAttempts.entrySet().iterator().next();
+            if (nowNanos - oldest.getValue().sentNanos() < ABANDONED_RETENTION_NANOS) {
+                return;
+            }
+            removeAbandoned(oldest.getKey());
+        }
+    }
+
     private void advance(Call call, long nowNanos) {
-        if (call.activeIndex < 0) {
+        if (call.isFinished) {
             return;
         }
         if (isClosed) {
@@ -126,8 +172,13 @@ final class Dispatcher {
         } else if (nowNanos >= call.deadlineNanos) {
             call.onAbort("within " + TimeUnit.NANOSECONDS.toMillis(call.deadlineNanos - call.startNanos) + " ms");
         } else {
-            call.wakeNanos = Math.min(call.advance(nowNanos), call.deadlineNanos);
-            scheduleSweep(call.wakeNanos, nowNanos);
+            long wakeNanos = Math.min(call.advance(nowNanos), call.deadlineNanos);
+            if (!call.isFinished) {
+                waitingCalls.remove(call);
+                call.wakeNanos = wakeNanos;
+                waitingCalls.add(call);
+                scheduleSweep(wakeNanos, nowNanos);
+            }
         }
     }
 
@@ -153,17 +204,14 @@ final class Dispatcher {
             scheduleSweep(nowNanos, nowNanos);
             return;
         }
+        expireAbandonedAttempts(nowNanos);
         List<Call> dueCalls = new ArrayList<>();
-        long earliestNanos = NEVER;
-        for (Call call : activeCalls) {
-            if (call.wakeNanos <= nowNanos) {
-                dueCalls.add(call);
-            } else {
-                earliestNanos = Math.min(earliestNanos, call.wakeNanos);
+        for (Call call : waitingCalls) {
+            if (call.wakeNanos > nowNanos) {
+                scheduleSweep(call.wakeNanos, nowNanos);
+                break;
             }
-        }
-        if (earliestNanos != NEVER) {
-            scheduleSweep(earliestNanos, nowNanos);
+            dueCalls.add(call);
         }
         dueCalls.forEach(call -> advance(call, nowNanos));
     }

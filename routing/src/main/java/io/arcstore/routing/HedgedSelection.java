@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *       goes only to a healthier node, so an overload of all nodes is not amplified.
  *   <li>When the attempt is overdue, to any owner.
  * </ol>
+ *
+ * <p>Only the reads of a silent node are hedged to a node with a long queue.
  */
 final class HedgedSelection extends OwnerSelection {
     private static final long CONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -37,10 +39,10 @@ final class HedgedSelection extends OwnerSelection {
         boolean isStalled = late.isSlow() || nowNanos - late.getLastTimelyReadNanos() >= delayNanos;
         if (isStalled && !newest.hasMarkedPeerSlow) {
             newest.hasMarkedPeerSlow = true;
-            late.markSlow(nowNanos);
+            late.markSlow(nowNanos, delayNanos);
         }
         Peer other = selectHealthiest(call, route, nowNanos);
-        if (other == null) {
+        if (other == null || other.queue.isTooLong(call, nowNanos) || !(other.queue.isShort() || late.isSilent())) {
             return null;
         }
         boolean isHealthier = !other.isSlow() || (late.isSilent() && !other.isSilent());
@@ -78,10 +80,11 @@ final class HedgedSelection extends OwnerSelection {
         Peer reader = context.table().findMemberPeer(route.reader);
         Peer best = reader != null && isEligible(call, reader, nowNanos) ? reader : null;
         for (Peer peer : context.table().getCandidates(route)) {
-            if (best != null && best.getReadCost() == 0) {
+            if (best != null && best.getReadCost(call, nowNanos) == 0) {
                 break;
             }
-            if (isEligible(call, peer, nowNanos) && (best == null || peer.getReadCost() < best.getReadCost())) {
+            if (isEligible(call, peer, nowNanos)
+                    && (best == null || peer.getReadCost(call, nowNanos) < best.getReadCost(call, nowNanos))) {
                 best = peer;
             }
         }

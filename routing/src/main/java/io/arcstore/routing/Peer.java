@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A peer is <em>down</em> from a connection failure until its next answer, and gets only pings. It is <em>slow</em>
  * from a stalled read until it answers a ping in time, but at least for a penalty, and reads prefer other owners. The
  * penalty grows while no read succeeds in between, as on a node that reaches clients but not its witnesses. A slow peer
- * is also <em>silent</em> until it answers anything.
+ * that has stopped answering altogether is also <em>silent</em>, until its next answer.
  */
 final class Peer {
     private static final long MIN_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -17,6 +17,7 @@ final class Peer {
     private static final int PENALTY_GROWTH = 4;
 
     final String address;
+    final QueueEstimate queue = new QueueEstimate();
 
     @Nullable
     String nodeId;
@@ -39,7 +40,8 @@ final class Peer {
         this.address = address;
     }
 
-    void onAnswer(long nowNanos) {
+    void onAnswer(long sentNanos, int queueLength, long nowNanos) {
+        queue.recordAnswer(nowNanos - sentNanos, queueLength, nowNanos);
         lastAnswerNanos = nowNanos;
         isDown = false;
         disconnectReason = null;
@@ -62,8 +64,8 @@ final class Peer {
         isDown = true;
     }
 
-    void markSlow(long nowNanos) {
-        isSilent = true;
+    void markSlow(long nowNanos, long silenceNanos) {
+        isSilent |= nowNanos - lastAnswerNanos >= silenceNanos;
         if (!isSlow) {
             isSlow = true;
             penaltyNanos = hasReadSinceRecovery
@@ -78,8 +80,11 @@ final class Peer {
     }
 
     /** Returns 0 for a healthy peer, and more the less likely it is to answer a read in time. */
-    long getReadCost() {
-        return isSilent ? Long.MAX_VALUE : isSlow ? penaltyNanos : 0;
+    long getReadCost(Call call, long nowNanos) {
+        if (isSilent) {
+            return Long.MAX_VALUE;
+        }
+        return queue.isTooLong(call, nowNanos) ? MAX_PENALTY_NANOS + 1 : isSlow ? penaltyNanos : 0;
     }
 
     boolean isDown() {

@@ -56,6 +56,11 @@ public final class Router {
         dispatcher.onResponse(callId, response);
     }
 
+    /** Returns whether a queued request is still needed. If not, the caller drops it. */
+    public boolean confirmSending(long callId) {
+        return dispatcher.confirmSending(callId);
+    }
+
     /** Reports that no byte of a request has left or will leave this process. */
     public void onNotSent(long callId) {
         dispatcher.onFailure(callId, false);
@@ -231,10 +236,22 @@ public final class Router {
                 failure -> callback.accept(createRefusal(failure)));
     }
 
+    /** It has no stack trace, which would show only the event loop and would make load shedding expensive. */
+    private static final class RefusalException extends ArcstoreException {
+        RefusalException(Response.Refusal refusal) {
+            super(refusal.code(), refusal.message());
+        }
+
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
+        }
+    }
+
     /** Converts a response that is not the expected result. */
     static ArcstoreException createFailure(Response response) {
         return response instanceof Response.Refusal refusal
-                ? new ArcstoreException(refusal.code(), refusal.message())
+                ? new RefusalException(refusal)
                 : new ArcstoreException(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "unexpected response " + response.getClass().getSimpleName());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.ScanResult;
 import io.arcstore.routing.RouterFixture.Completion;
 import io.arcstore.routing.RouterFixture.Sent;
 import java.util.List;
@@ -18,7 +17,7 @@ class HedgingTest {
     void timelyReadContactsOnlyTheLeaderAndLeavesNoTimer() {
         Completion<Page> read = startRead();
         fixture.advanceMillis(2);
-        answerRead(fixture.takeRequest("n1"));
+        fixture.answerRead(fixture.takeRequest("n1"));
         fixture.advanceMillis(1000);
 
         assertThat(read.getResult().nodes()).containsExactly("n1");
@@ -31,8 +30,8 @@ class HedgingTest {
         Completion<Page> read = startRead();
         Sent first = fixture.takeRequest("n1");
         fixture.advanceMillis(5);
-        answerRead(fixture.takeRequest("n2"));
-        answerRead(first);
+        fixture.answerRead(fixture.takeRequest("n2"));
+        fixture.answerRead(first);
 
         assertThat(read.getResult().nodes()).containsExactlyInAnyOrder("n1", "n2");
     }
@@ -46,7 +45,7 @@ class HedgingTest {
         for (int millis = 0; millis < 12; millis++) {
             fixture.advanceMillis(1);
             while (!fixture.sent.isEmpty()) {
-                answerRead(fixture.sent.remove());
+                fixture.answerRead(fixture.sent.remove());
             }
         }
 
@@ -60,7 +59,7 @@ class HedgingTest {
         startRead();
         fixture.takeRequest("n1");
         fixture.advanceMillis(5);
-        answerRead(fixture.takeRequest("n2"));
+        fixture.answerRead(fixture.takeRequest("n2"));
         assertThat(Stream.generate(this::runReadAndWait).limit(20)).containsOnly("n2");
 
         fixture.pausedNodes.clear();
@@ -77,7 +76,7 @@ class HedgingTest {
             fixture.advanceMillis(1);
             for (; !fixture.sent.isEmpty(); requestCount++) {
                 Sent request = fixture.sent.remove();
-                fixture.schedule(30_000_000, () -> answerRead(request));
+                fixture.schedule(30_000_000, () -> fixture.answerRead(request));
             }
         }
         assertThat(requestCount).isBetween(10_000, 10_500);
@@ -89,7 +88,7 @@ class HedgingTest {
         Sent request = fixture.takeRequest("n1");
         fixture.skipMillis(50);
         fixture.advanceMillis(0);
-        answerRead(request);
+        fixture.answerRead(request);
 
         assertThat(fixture.sent).isEmpty();
         assertThat(runReadAndWait()).isEqualTo("n1");
@@ -101,7 +100,7 @@ class HedgingTest {
         fixture.takeRequest("n1");
         fixture.router.onDisconnected("n1:1");
         fixture.sendResponse(fixture.takeRequest("n2"), Response.Refusal.of(ErrorCode.NOT_OWNER, "recovering"));
-        answerRead(fixture.takeRequest("n3"));
+        fixture.answerRead(fixture.takeRequest("n3"));
 
         assertThat(read.getResult().nodes()).containsExactlyInAnyOrder("n1", "n2", "n3");
     }
@@ -112,7 +111,7 @@ class HedgingTest {
         Completion<Page> read = startRead();
         fixture.advanceMillis(500);
         fixture.sent.removeIf(request -> !request.node().equals("n4"));
-        answerRead(fixture.takeRequest("n4"));
+        fixture.answerRead(fixture.takeRequest("n4"));
 
         assertThat(read.getResult().nodes()).contains("n4");
     }
@@ -134,14 +133,8 @@ class HedgingTest {
     private String runReadAndWait() {
         startRead();
         Sent request = fixture.sent.remove();
-        answerRead(request);
+        fixture.answerRead(request);
         fixture.advanceMillis(100);
         return request.node();
-    }
-
-    private void answerRead(Sent request) {
-        fixture.sendResponse(
-                request,
-                new Response.ReadResult(1, 1, List.of(request.node()), List.of(new ScanResult(List.of(), false))));
     }
 }

@@ -20,6 +20,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScanResult;
 import io.arcstore.protocol.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -135,6 +136,12 @@ final class RouterFixture implements Scheduler {
 
     void sendResponse(Sent request, Response response) {
         router.onResponse(request.callId(), response);
+    }
+
+    void answerRead(Sent request) {
+        sendResponse(
+                request,
+                new Response.ReadResult(1, 1, List.of(request.node()), List.of(new ScanResult(List.of(), false))));
     }
 
     void advanceMillis(long millis) {

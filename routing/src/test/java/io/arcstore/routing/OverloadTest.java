@@ -1,0 +1,84 @@
+package io.arcstore.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.routing.RouterFixture.Sent;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Open-loop reads against three nodes, each of which answers one request per millisecond, in arrival order. */
+class OverloadTest {
+    private static final long SERVICE_NANOS = 1_000_000;
+    private static final int CAPACITY_PER_MILLI = 3;
+
+    private final RouterFixture fixture = new RouterFixture();
+    private final Map<String, Long> busyUntilNanos = new HashMap<>();
+    private final Set<ErrorCode> errorCodes = EnumSet.noneOf(ErrorCode.class);
+    private int successCount;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 20})
+    void goodputStaysNearCapacityAndRecovers(int loadFactor) {
+        // The leader first works off what it received during the 200 ms that detection takes.
+        offerLoad(loadFactor * CAPACITY_PER_MILLI, 200 * loadFactor * CAPACITY_PER_MILLI + 2000);
+        resetCounts();
+        offerLoad(loadFactor * CAPACITY_PER_MILLI, 4000);
+        System.out.println("GOODPUT " + loadFactor + " " + successCount / 120.0);
+        assertThat(successCount).isGreaterThan(4000 * CAPACITY_PER_MILLI * 9 / 10);
+        assertThat(errorCodes).containsExactly(ErrorCode.OVERLOADED);
+
+        offerLoad(1, 2000);
+        resetCounts();
+        offerLoad(1, 2000);
+        assertThat(errorCodes).isEmpty();
+    }
+
+    @Test
+    void burstAfterAPauseOfTheClientIsServed() {
+        offerLoad(1, 100);
+        startReads(1);
+        fixture.skipMillis(1000);
+        fixture.advanceMillis(0);
+        startReads(1000);
+        offerLoad(0, 2000);
+
+        assertThat(successCount).isEqualTo(1101);
+    }
+
+    private void resetCounts() {
+        successCount = 0;
+        errorCodes.clear();
+    }
+
+    private void offerLoad(int readsPerMilli, int durationMillis) {
+        for (int millis = 0; millis < durationMillis; millis++) {
+            startReads(readsPerMilli);
+            fixture.advanceMillis(1);
+        }
+    }
+
+    private void startReads(int count) {
+        for (int index = 0; index < count; index++) {
+            fixture.router.read(
+                    "users/1",
+                    List.of(Subring.ofDocument("")),
+                    RouterFixture.TIMEOUT_NANOS,
+                    page -> successCount++,
+                    failure -> errorCodes.add(failure.getCode()));
+        }
+        while (!fixture.sent.isEmpty()) {
+            Sent request = fixture.sent.remove();
+            long endNanos =
+                    Math.max(fixture.getNanos(), busyUntilNanos.getOrDefault(request.node(), 0L)) + SERVICE_NANOS;
+            busyUntilNanos.put(request.node(), endNanos);
+            fixture.schedule(endNanos - fixture.getNanos(), () -> fixture.answerRead(request));
+        }
+    }
+}
