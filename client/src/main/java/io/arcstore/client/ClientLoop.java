@@ -23,12 +23,14 @@ final class ClientLoop implements Scheduler, RequestSender {
     private final EventLoop eventLoop;
     private final Connector connector;
     private final Router router;
+    private final SubmissionQueue submissions;
     private final long maxQueuedRequests;
     private final Map<String, NodeConnection> connections = new HashMap<>();
 
     ClientLoop(EventLoop eventLoop, Connector connector, ClientOptions options) {
         this.eventLoop = eventLoop;
         this.connector = connector;
+        this.submissions = new SubmissionQueue(this);
         this.maxQueuedRequests = (long) options.maxInFlightRequests() + SPARE_QUEUED_REQUESTS;
         this.router = new Router(this, new SplittableRandom(new SecureRandom().nextLong()), this, options.seeds());
         eventLoop.execute(Futures::markIoThread);
@@ -41,8 +43,13 @@ final class ClientLoop implements Scheduler, RequestSender {
         return router;
     }
 
+    SubmissionQueue getSubmissions() {
+        return submissions;
+    }
+
     /** Ends the calls and the connections. It runs on the loop. */
     void close() {
+        submissions.close();
         router.close();
         List.copyOf(connections.values()).forEach(connection -> connection.close("the client was closed"));
     }

@@ -3,6 +3,7 @@ package io.arcstore.client;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -20,6 +21,10 @@ import java.util.concurrent.Executors;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Connector implements AutoCloseable {
     private static final int RESOLVER_THREAD_COUNT = 4;
+    private static final int MIN_READ_BYTES = 32 << 10;
+    /** Netty reads a socket up to 16 times per iteration, which must take in more than the iteration's calls return. */
+    private static final int MAX_READ_BYTES = 256 << 10;
+
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
     private final Hello hello;
@@ -67,6 +72,9 @@ final class Connector implements AutoCloseable {
                 .channelFactory(NioSocketChannel::new)
                 .disableResolver()
                 .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
                 .handler(new ChannelInitializer<SocketChannel>() {
                     @Override

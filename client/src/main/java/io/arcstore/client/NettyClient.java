@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** Admits calls up to the in-flight limit, and passes each to one of its event loops. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NettyClient implements ArcstoreClient {
+    private static final int ALWAYS_ADMITTED_CALLS = 16_384;
+    private static final int TIMEOUT_PER_MAX_DELAY = 20;
+
     private final ClientOptions options;
     private final long readTimeoutNanos;
     private final Connector connector;
@@ -133,22 +135,23 @@ final class NettyClient implements ArcstoreClient {
     private <T> CompletableFuture<T> submitCall(BiConsumer<Router, AdmittedCall<T>> starter) {
         ClientLoop loop = loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
         AdmittedCall<T> call = new AdmittedCall<>(loop.getRouter(), starter);
-        if (inFlightCount.incrementAndGet() > options.maxInFlightRequests()) {
+        int callCount = inFlightCount.incrementAndGet();
+        if (callCount > options.maxInFlightRequests()) {
             call.setFailure(new ArcstoreException(
                     ErrorCode.OVERLOADED,
                     "the client has reached maxInFlightRequests, which is " + options.maxInFlightRequests()));
-            return call.future;
-        }
-        try {
-            loop.defer(call);
-        } catch (RejectedExecutionException rejected) {
-            call.setFailure(new ArcstoreException(ErrorCode.UNAVAILABLE, "the client was closed"));
+        } else if (callCount > ALWAYS_ADMITTED_CALLS
+                && loop.getSubmissions().getDelayNanos() > readTimeoutNanos / TIMEOUT_PER_MAX_DELAY) {
+            call.setFailure(new ArcstoreException(
+                    ErrorCode.OVERLOADED, "the client's I/O threads are saturated; ioThreadCount is " + loops.size()));
+        } else {
+            loop.getSubmissions().submitCall(call);
         }
         return call.future;
     }
 
     /** A call that counts as in flight until the router ends it, also if its future is cancelled. */
-    private final class AdmittedCall<T> implements Runnable {
+    private final class AdmittedCall<T> extends SubmissionQueue.Submission {
         private final CompletableFuture<T> future = new CompletableFuture<>();
         private final Router router;
         private final BiConsumer<Router, AdmittedCall<T>> starter;
@@ -159,7 +162,12 @@ final class NettyClient implements ArcstoreClient {
         }
 
         @Override
-        public void run() {
+        void rejectCall() {
+            setFailure(new ArcstoreException(ErrorCode.UNAVAILABLE, "the client was closed"));
+        }
+
+        @Override
+        void startCall() {
             try {
                 starter.accept(router, this);
             } catch (RuntimeException failure) {

@@ -30,7 +30,6 @@ class OverloadTest {
         offerLoad(loadFactor * CAPACITY_PER_MILLI, 200 * loadFactor * CAPACITY_PER_MILLI + 2000);
         resetCounts();
         offerLoad(loadFactor * CAPACITY_PER_MILLI, 4000);
-        System.out.println("GOODPUT " + loadFactor + " " + successCount / 120.0);
         assertThat(successCount).isGreaterThan(4000 * CAPACITY_PER_MILLI * 9 / 10);
         assertThat(errorCodes).containsExactly(ErrorCode.OVERLOADED);
 
