@@ -7,6 +7,7 @@ import io.arcstore.cli.admin.SplitCommand;
 import io.arcstore.cli.cluster.ClusterCommand;
 import io.arcstore.cli.cluster.DemoCommand;
 import io.arcstore.cli.cluster.NodeCommand;
+import io.arcstore.cli.data.BackupCommand;
 import io.arcstore.cli.data.DeleteCommand;
 import io.arcstore.cli.data.ExportCommand;
 import io.arcstore.cli.data.GetCommand;
@@ -15,6 +16,7 @@ import io.arcstore.cli.data.LocateCommand;
 import io.arcstore.cli.data.PatchCommand;
 import io.arcstore.cli.data.PutCommand;
 import io.arcstore.cli.data.ReadCommand;
+import io.arcstore.cli.data.RestoreCommand;
 import io.arcstore.cli.data.StatusCommand;
 import io.arcstore.cli.gateway.GatewayCommand;
 import java.io.PrintWriter;
@@ -45,6 +47,8 @@ public final class Main {
             ImportCommand.class,
             ExportCommand.class,
             DemoCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             DrainCommand.class,

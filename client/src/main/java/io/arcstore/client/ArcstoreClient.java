@@ -2,10 +2,12 @@ package io.arcstore.client;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.routing.CapturedArc;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.ExportPage;
 import io.arcstore.routing.Operation;
@@ -79,6 +81,12 @@ public interface ArcstoreClient extends AutoCloseable {
      * so it must be idempotent. A {@link Response.Refusal} is a normal result here, also after the timeout.
      */
     CompletableFuture<Response> callControllerAsync(ControllerRequest request, Duration timeout);
+
+    /**
+     * For backups: yields the last version of every arc that overlaps {@code interval}. With {@code isRetained}, the
+     * versions are of one moment, and nodes retain a snapshot of each for {@link CapturedArc#createRead}.
+     */
+    List<CapturedArc> captureInterval(Interval interval, boolean isRetained);
 
     /** Closes the connections. Incomplete calls fail with UNAVAILABLE or OUTCOME_UNKNOWN. */
     @Override

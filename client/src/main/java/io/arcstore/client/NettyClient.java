@@ -2,10 +2,12 @@ package io.arcstore.client;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.routing.CapturedArc;
 import io.arcstore.routing.ExportPage;
 import io.arcstore.routing.Operation;
 import io.arcstore.routing.Page;
@@ -100,6 +102,12 @@ final class NettyClient implements ArcstoreClient {
     @Override
     public CompletableFuture<Response> callControllerAsync(ControllerRequest request, Duration timeout) {
         return submitCall((router, call) -> router.callController(request, timeout.toNanos(), call::setResult));
+    }
+
+    @Override
+    public List<CapturedArc> captureInterval(Interval interval, boolean isRetained) {
+        return Futures.await(() -> submitCall((router, call) ->
+                router.captureInterval(interval, isRetained, readTimeoutNanos, call::setResult, call::setFailure)));
     }
 
     @Override

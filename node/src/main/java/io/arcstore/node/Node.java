@@ -31,6 +31,7 @@ import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.topology.ControllerGateway;
 import io.arcstore.node.topology.TopologyService;
 import io.arcstore.node.write.WriteService;
+import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.NodeHealth;
 import io.arcstore.protocol.PeerFrame;
@@ -156,6 +157,7 @@ public final class Node implements NodeEndpoint {
                         ErrorCode.NOT_OWNER, "node " + context.nodeId() + " belongs to no cluster yet"));
             case Request.Read read ->
                 reads.onRead(read, read.root() == null ? responder : readLatency.observeRead(responder));
+            case BackupRequest backup -> crossArc.onBackupRequest(backup, responder);
             case Request.Write write -> writes.onWrite(write, responder);
             case Request.GetTopology get ->
                 responder.accept(
@@ -291,7 +293,7 @@ public final class Node implements NodeEndpoint {
     private void awaitHandover(long deadlineNanos, Runnable onStopped) {
         boolean isLeading = replicas.getAll().stream()
                 .anyMatch(replica -> replica.getRaft().isLeader()
-                        && !replica.getRaft().getFollowerIds().isEmpty());
+                        && replica.getRaft().getFollowerIds().stream().anyMatch(context.peers()::isStaying));
         if (isLeading && context.getNanos() - deadlineNanos < 0) {
             context.scheduler().schedule(STOP_POLL_NANOS, () -> awaitHandover(deadlineNanos, onStopped));
         } else {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Request
         permits Request.Read,
                 Request.Write,
+                BackupRequest,
                 Request.GetTopology,
                 Request.GetNodeStatus,
                 Request.Initialize,

@@ -148,6 +148,18 @@ final class RouteTable {
                 .toList();
     }
 
+    /** Like {@link #findOverlapping}, but returns null if the descriptors leave a gap. */
+    @Nullable
+    List<Arc> findCovering(Interval interval) {
+        List<Arc> pieces = findOverlapping(interval);
+        for (int stripeIndex = 0; stripeIndex < Stripe.MAX_COUNT; stripeIndex++) {
+            if (!coversInterval(pieces, stripeIndex, interval)) {
+                return null;
+            }
+        }
+        return pieces;
+    }
+
     List<Peer> getCandidates(Route route) {
         if (route.candidates == null) {
             Placement placement = getTopology().findPlacement(route.arc.id());
@@ -180,6 +192,18 @@ final class RouteTable {
                 .distinct()
                 .map(this::getPeer)
                 .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private static boolean coversInterval(List<Arc> pieces, int stripeIndex, Interval interval) {
+        Position coveredEnd = interval.start();
+        for (Arc piece : pieces) {
+            Stripe stripe = piece.extent().stripe();
+            if ((stripe == null || stripe.index() == stripeIndex % stripe.count())
+                    && piece.extent().interval().contains(coveredEnd)) {
+                coveredEnd = piece.extent().interval().end();
+            }
+        }
+        return !coveredEnd.isBefore(interval.end());
     }
 
     private @Nullable Arc findContaining(Position position) {

@@ -36,6 +36,7 @@ public final class Router {
     private final RouterContext context;
     private final long clientId;
     private long writeCount;
+    private long captureCount;
 
     /**
      * Creates a router that fetches its topology from {@code seeds} when it first needs one.
@@ -106,6 +107,11 @@ public final class Router {
         return table.findOverlapping(interval);
     }
 
+    /** Like {@link #findArcs}, but returns null while the descriptors leave a gap. */
+    public @Nullable List<Arc> findCoveringArcs(Interval interval) {
+        return table.findCovering(interval);
+    }
+
     /** Asks any node for its topology, and yields the newer of that and the known one. */
     public void fetchTopology(long timeoutNanos, Consumer<Topology> onSuccess, Consumer<ArcstoreException> onFailure) {
         context.monitor().fetchTopology(timeoutNanos, onSuccess, onFailure);
@@ -163,6 +169,27 @@ public final class Router {
                 timeoutNanos,
                 onFailure,
                 (step, remainingNanos) -> step.start());
+    }
+
+    /**
+     * Yields the last version of every arc that overlaps the non-empty {@code interval}. With {@code isRetained}, the
+     * versions are of one moment, and nodes retain a snapshot of each.
+     *
+     * @param timeoutNanos applies to each of a bounded number of steps
+     */
+    public void captureInterval(
+            Interval interval,
+            boolean isRetained,
+            long timeoutNanos,
+            Consumer<List<CapturedArc>> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        long snapshotId = clientId + ++captureCount;
+        compileAndRun(
+                () -> new IntervalCapture(
+                        context, interval, snapshotId, isRetained, timeoutNanos, onSuccess, onFailure),
+                timeoutNanos,
+                onFailure,
+                (capture, remainingNanos) -> capture.startAttempt(0));
     }
 
     /**

@@ -14,20 +14,20 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /** File operations that are durable when they return, and small text files that end with a checksum line. */
-final class DurableFiles {
+public final class DurableFiles {
     static final String TEMPORARY_SUFFIX = ".tmp";
     private static final int CHECKSUM_LINE_LENGTH = formatChecksumLine("").length();
 
     private DurableFiles() {}
 
     /** Syncs a file, or the entries of a directory. */
-    static void syncPath(Path path) throws IOException {
+    public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
     }
 
-    static void createDirectories(Path directory) throws IOException {
+    public static void createDirectories(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             Path parent = getParent(directory);
             createDirectories(parent);

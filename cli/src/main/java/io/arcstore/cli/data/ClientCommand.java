@@ -23,7 +23,7 @@ abstract class ClientCommand implements Callable<Integer> {
     private CommandSpec command;
 
     @Override
-    public final Integer call() throws IOException {
+    public Integer call() throws IOException {
         validateArguments();
         try (ArcstoreClient client = ArcstoreClient.open(cluster.toClientOptions())) {
             return runCommand(client);

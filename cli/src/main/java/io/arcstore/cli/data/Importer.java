@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class Importer {
     /** A document, and a coordinate in which every character is escaped. */
     private static final int MAX_LINE_BYTES = Limits.MAX_DOCUMENT_BYTES + (64 << 10);
 
+    private static final int RECORD_OVERHEAD_BYTES = 32;
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_UNSENT_BYTES = 1 << 20;
     private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
@@ -57,6 +59,13 @@ final class Importer {
     /** {@code unknownCount} records were sent without an answer, and may have been stored. */
     record Result(
             long storedCount, long unknownCount, @Nullable Failure failure) {}
+
+    /** Yields one put for each record, and null at the end. */
+    @FunctionalInterface
+    interface RecordSource {
+        @Nullable
+        Operation readRecord() throws IOException;
+    }
 
     private static final class Batch {
         final long firstLineNumber;
@@ -84,14 +93,25 @@ final class Importer {
 
     Result importRecords(InputStream input) {
         LineReader reader = new LineReader(input, MAX_LINE_BYTES);
+        RecordSource source = () -> {
+            byte[] line = reader.readNonBlankLine();
+            return line == null ? null : JsonLines.parseRecord(line);
+        };
+        return importRecords(source, reader::getLineNumber);
+    }
+
+    Result importRecords(RecordSource source, LongSupplier lineNumber) {
         try {
-            for (byte[] line = reader.readNonBlankLine();
-                    line != null && failure == null;
-                    line = reader.readNonBlankLine()) {
-                addRecord(JsonLines.parseRecord(line), reader.getLineNumber(), line.length);
+            for (Operation record = source.readRecord();
+                    record != null && failure == null;
+                    record = source.readRecord()) {
+                addRecord(
+                        record,
+                        lineNumber.getAsLong(),
+                        RECORD_OVERHEAD_BYTES + record.coordinate().length() + record.json().length);
             }
         } catch (ArcstoreException | IOException cause) {
-            recordFailure(reader.getLineNumber(), cause);
+            recordFailure(lineNumber.getAsLong(), cause);
         }
         sendUnsentBatches();
         while (!inFlight.isEmpty()) {

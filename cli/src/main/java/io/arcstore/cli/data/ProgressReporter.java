@@ -10,9 +10,16 @@ final class ProgressReporter {
     private final String verb;
     private final long startNanos = System.nanoTime();
     private long lastReportNanos = startNanos;
+    private long addedCount;
 
     ProgressReporter(String verb) {
         this.verb = verb;
+    }
+
+    /** Reports the sum of every {@code delta} so far. Any thread may call it. */
+    synchronized void addCount(long delta) {
+        addedCount += delta;
+        reportCount(addedCount);
     }
 
     void reportCount(long recordCount) {

@@ -6,6 +6,7 @@ import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.Command;
+import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Request;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 public final class CrossArcService {
     private final PieceRouter router;
     private final PieceReader pieceReader;
+    private final BackupSnapshots backupSnapshots;
     private final Participant participant;
     private final ReadCoordinator reads;
     private final TransactionCoordinator transactions;
@@ -25,6 +27,7 @@ public final class CrossArcService {
     public CrossArcService(NodeContext context, ReplicaSet replicas, ReadConfirmer confirmer, ArcScanner scanner) {
         router = new PieceRouter(context);
         pieceReader = new PieceReader(context, replicas, confirmer, scanner);
+        backupSnapshots = new BackupSnapshots(context, replicas, pieceReader);
         participant = new Participant(context, replicas);
         reads = new ReadCoordinator(context, router);
         transactions = new TransactionCoordinator(context, replicas, router);
@@ -35,9 +38,14 @@ public final class CrossArcService {
         reads.onRead(read, responder);
     }
 
+    public void onBackupRequest(BackupRequest request, Consumer<Response> responder) {
+        backupSnapshots.onRequest(request, responder);
+    }
+
     public void onPieceRequest(PieceRequest request, Consumer<Response> responder) {
         switch (request) {
-            case PieceRequest.ReadPiece read -> pieceReader.onRead(read, responder);
+            case PieceRequest.ReadPiece read ->
+                pieceReader.onRead(read, read.root().getRootHash(), responder);
             case PieceRequest.PreparePiece(long arcId, Extent extent, TransactionId id, List<Mutation> mutations) ->
                 participant.proposeStep(
                         arcId, id.root(), request, new Command.PrepareTransaction(id, extent, mutations), responder);

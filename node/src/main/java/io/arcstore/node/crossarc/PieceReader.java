@@ -34,13 +34,14 @@ final class PieceReader {
         this.holds = new CommitHolds(context.scheduler());
     }
 
-    void onRead(ReadPiece read, Consumer<Response> responder) {
+    /** The read includes every committed write to the root with {@code rootHash}, which may stand for all roots. */
+    void onRead(ReadPiece read, long rootHash, Consumer<Response> responder) {
         context.counters().increment(Counter.READS);
         ArcReplica replica = replicas.find(read.arcId());
         if (replica == null) {
             responder.accept(refusals.createNotOwner(read.arcId(), read.root(), "has no replica of"));
         } else {
-            confirmer.confirm(new PendingRead(replica, read, responder));
+            confirmer.confirm(new PendingRead(replica, read, rootHash, responder));
         }
     }
 
@@ -48,8 +49,8 @@ final class PieceReader {
         private final ReadPiece read;
         private final Consumer<Response> responder;
 
-        PendingRead(ArcReplica replica, ReadPiece read, Consumer<Response> responder) {
-            super(replica, read.root().getRootHash(), context.getNanos() + ReadConfirmer.TIMEOUT_NANOS);
+        PendingRead(ArcReplica replica, ReadPiece read, long rootHash, Consumer<Response> responder) {
+            super(replica, rootHash, context.getNanos() + ReadConfirmer.TIMEOUT_NANOS);
             this.read = read;
             this.responder = responder;
         }

@@ -38,14 +38,7 @@ final class PieceRouter {
     @Nullable
     List<Arc> findPieces(Position root) {
         router.adoptTopology(context.topology().get());
-        Interval subtree = Interval.ofSubtree(root);
-        List<Arc> pieces = router.findArcs(subtree);
-        for (int stripeIndex = 0; stripeIndex < Stripe.MAX_COUNT; stripeIndex++) {
-            if (!coversInterval(pieces, stripeIndex, subtree)) {
-                return null;
-            }
-        }
-        return pieces;
+        return router.findCoveringArcs(Interval.ofSubtree(root));
     }
 
     /** Takes the result of the last split of a local replica, which the topology may not show yet. */
@@ -101,17 +94,5 @@ final class PieceRouter {
                         request,
                         2 * CALL_TIMEOUT_NANOS,
                         response -> router.onResponse(callId, response));
-    }
-
-    private static boolean coversInterval(List<Arc> pieces, int stripeIndex, Interval interval) {
-        Position coveredEnd = interval.start();
-        for (Arc piece : pieces) {
-            Stripe stripe = piece.extent().stripe();
-            if ((stripe == null || stripe.index() == stripeIndex % stripe.count())
-                    && piece.extent().interval().contains(coveredEnd)) {
-                coveredEnd = piece.extent().interval().end();
-            }
-        }
-        return !coveredEnd.isBefore(interval.end());
     }
 }

@@ -4,7 +4,9 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
 import io.arcstore.model.RootDepths;
+import io.arcstore.routing.CapturedArc;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.ExportPage;
 import io.arcstore.routing.Operation;
@@ -122,6 +124,14 @@ public final class SimulatedClient {
             cursor = page.cursor();
         } while (cursor != null);
         return documents;
+    }
+
+    /** Makes nodes retain one snapshot of {@code interval}, as a backup does. It is not recorded in the history. */
+    public Reply<List<CapturedArc>> captureInterval(Interval interval) {
+        Reply<List<CapturedArc>> reply = createReply("capture");
+        process.getRouter()
+                .captureInterval(interval, /* isRetained= */ true, timeoutNanos, reply::succeed, reply::fail);
+        return reply;
     }
 
     /** Converts documents to a form that is compared by value. */

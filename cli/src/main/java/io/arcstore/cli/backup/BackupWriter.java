@@ -1,0 +1,111 @@
+package io.arcstore.cli.backup;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.Topology;
+import io.arcstore.routing.CapturedArc;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Copies a cluster to a backup directory. Each part is one snapshot of an interval that contains only whole roots. If no
+ * arc has changed by the time that the last part is complete, the parts together are one snapshot as well.
+ *
+ * @param progressListener receives each change of the number of copied documents, on any thread
+ */
+public record BackupWriter(
+        ArcstoreClient client, BackupDirectory directory, int parallelism, LongConsumer progressListener) {
+    private static final int MAX_ATTEMPTS = 10;
+    private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(500);
+    private static final Set<ErrorCode> TRANSIENT_CODES =
+            EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED, ErrorCode.NOT_FOUND);
+
+    private record Part(Interval interval, List<CapturedArc> arcs, long documentCount, String checksumLine) {}
+
+    public Manifest writeBackup() throws IOException {
+        directory.createDirectory();
+        Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        Topology topology = client.fetchTopology();
+        List<Interval> intervals = planIntervals(topology.getArcIndex().findOverlapping(Interval.ALL));
+        List<Part> parts = runWithRetries(
+                intervals.size(), index -> writePart(intervals.get(index), directory.getPartFile(index)));
+        AtomicBoolean hasChanged = new AtomicBoolean();
+        runWithRetries(
+                parts.size(),
+                index -> !hasChanged.get() && hasChanged.compareAndSet(false, hasChanged(parts.get(index))));
+        Manifest manifest = new Manifest(
+                topology.getClusterId(),
+                startTime.toString(),
+                topology.getSettings().rootDepths(),
+                parts.size(),
+                parts.stream().mapToLong(Part::documentCount).sum(),
+                !hasChanged.get());
+        directory.commitBackup(manifest, parts.stream().map(Part::checksumLine).toList());
+        return manifest;
+    }
+
+    /** Cuts the positions where the arcs start, except that a split root gets one interval for all its pieces. */
+    static List<Interval> planIntervals(List<Arc> arcs) {
+        Set<Position> boundaries = new TreeSet<>(List.of(Position.MIN, Position.MAX));
+        for (Arc arc : arcs) {
+            Position start = arc.extent().interval().start();
+            long hash = start.getRootHash();
+            boundaries.add(Position.fromHash(hash));
+            if (start.bytes().length > Position.HASH_BYTES) {
+                boundaries.add(Position.fromHash(hash + 1));
+            }
+        }
+        List<Position> sorted = List.copyOf(boundaries);
+        return IntStream.range(1, sorted.size())
+                .mapToObj(index -> new Interval(sorted.get(index - 1), sorted.get(index)))
+                .toList();
+    }
+
+    private Part writePart(Interval interval, Path file) throws IOException {
+        List<CapturedArc> arcs = client.captureInterval(interval, /* isRetained= */ true);
+        long documentCount = new PartCopy(client, interval, arcs, progressListener).writeFile(file);
+        return new Part(interval, arcs, documentCount, BackupDirectory.syncFile(file));
+    }
+
+    /** Every write raises the last version of its arc, and the pieces of a split inherit it. */
+    private boolean hasChanged(Part part) {
+        return client.captureInterval(part.interval(), /* isRetained= */ false).stream()
+                .anyMatch(current -> part.arcs().stream()
+                        .anyMatch(copied ->
+                                copied.arc().extent().overlaps(current.arc().extent())
+                                        && copied.lastVersion() != current.lastVersion()));
+    }
+
+    private <T> List<T> runWithRetries(int partCount, PartTasks.Task<T> task) throws IOException {
+        return PartTasks.runAll(partCount, parallelism, index -> {
+            for (int attemptNumber = 1; ; attemptNumber++) {
+                try {
+                    if (attemptNumber > 1) {
+                        client.fetchTopology();
+                    }
+                    return task.processPart(index);
+                } catch (ArcstoreException failure) {
+                    if (attemptNumber == MAX_ATTEMPTS || !TRANSIENT_CODES.contains(failure.getCode())) {
+                        throw failure;
+                    }
+                    System.err.println("Retrying part " + index + ": " + failure.getMessage());
+                    Thread.sleep(RETRY_DELAY_STEP.multipliedBy(attemptNumber));
+                }
+            }
+        });
+    }
+}

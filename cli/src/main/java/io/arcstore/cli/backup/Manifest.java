@@ -1,0 +1,78 @@
+package io.arcstore.cli.backup;
+
+import io.arcstore.model.Limits;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.json.JsonReader;
+import io.arcstore.model.json.JsonWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The description of a backup.
+ *
+ * @param startTime in ISO 8601; the backup has the effect of every write that was acknowledged before it
+ * @param isClusterSnapshot whether all roots are from one moment; otherwise each root is from its own
+ */
+public record Manifest(
+        String clusterId,
+        String startTime,
+        RootDepths rootDepths,
+        int partCount,
+        long documentCount,
+        boolean isClusterSnapshot) {
+    private static final int FORMAT_VERSION = 1;
+
+    public void writeFields(JsonWriter writer) {
+        writer.addLong("format_version", FORMAT_VERSION)
+                .addString("cluster_id", clusterId)
+                .addString("start_time", startTime)
+                .addObject(
+                        "root_depths",
+                        depths -> rootDepths.rules().forEach(rule -> depths.addLong(rule.firstSegment(), rule.depth())))
+                .addLong("part_count", partCount)
+                .addLong("document_count", documentCount)
+                .addBoolean("is_cluster_snapshot", isClusterSnapshot);
+    }
+
+    public String describeConsistency() {
+        return "The backup of " + startTime
+                + (isClusterSnapshot
+                        ? " is one snapshot of the whole cluster."
+                        : " is consistent per root, because writes ran while it was taken.");
+    }
+
+    static Manifest readManifest(JsonReader reader) {
+        List<RootDepths.Rule> rules = new ArrayList<>();
+        var fields = new Object() {
+            @Nullable
+            Long partCount;
+
+            String clusterId = "";
+            String startTime = "";
+            long documentCount;
+            boolean isClusterSnapshot;
+        };
+        reader.readObject(name -> {
+            switch (name) {
+                case "format_version" -> reader.readLong(1, FORMAT_VERSION);
+                case "cluster_id" -> fields.clusterId = reader.readString();
+                case "start_time" -> fields.startTime = reader.readString();
+                case "root_depths" ->
+                    reader.readObject(segment -> rules.add(
+                            new RootDepths.Rule(segment, (int) reader.readLong(1, Limits.MAX_COORDINATE_SEGMENTS))));
+                case "part_count" -> fields.partCount = reader.readLong(1, Integer.MAX_VALUE);
+                case "document_count" -> fields.documentCount = reader.readLong(0, Long.MAX_VALUE);
+                case "is_cluster_snapshot" -> fields.isClusterSnapshot = reader.readBoolean();
+                default -> reader.skipDocument();
+            }
+        });
+        return new Manifest(
+                fields.clusterId,
+                fields.startTime,
+                new RootDepths(rules),
+                reader.requireField(fields.partCount, "part_count").intValue(),
+                fields.documentCount,
+                fields.isClusterSnapshot);
+    }
+}

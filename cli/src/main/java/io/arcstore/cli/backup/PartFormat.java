@@ -1,0 +1,73 @@
+package io.arcstore.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arcstore.model.Limits;
+import io.arcstore.routing.Operation;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part is one gzip stream of records. A record is a coordinate in UTF-8 and a document, each preceded by its length
+ * as a big-endian 32-bit number. A coordinate length of 0 ends the part.
+ */
+public final class PartFormat {
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    private PartFormat() {}
+
+    public static DataInputStream openInput(Path file) throws IOException {
+        return new DataInputStream(
+                new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES), BUFFER_BYTES));
+    }
+
+    /** Returns the put that restores the next record, or null at the end. */
+    public static @Nullable Operation readRecord(DataInputStream input) throws IOException {
+        byte[] coordinate = readField(input, Limits.MAX_COORDINATE_BYTES);
+        return coordinate.length == 0
+                ? null
+                : Operation.put(new String(coordinate, UTF_8), readField(input, Limits.MAX_DOCUMENT_BYTES));
+    }
+
+    static DataOutputStream openOutput(Path file) throws IOException {
+        GZIPOutputStream compressor = new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES) {
+            {
+                def.setLevel(Deflater.BEST_SPEED);
+            }
+        };
+        return new DataOutputStream(new BufferedOutputStream(compressor, BUFFER_BYTES));
+    }
+
+    static void writeRecord(DataOutputStream output, String coordinate, byte[] json) throws IOException {
+        writeField(output, coordinate.getBytes(UTF_8));
+        writeField(output, json);
+    }
+
+    static void writeEnd(DataOutputStream output) throws IOException {
+        output.writeInt(0);
+    }
+
+    private static void writeField(DataOutputStream output, byte[] field) throws IOException {
+        output.writeInt(field.length);
+        output.write(field);
+    }
+
+    private static byte[] readField(DataInputStream input, int maxBytes) throws IOException {
+        int length = input.readInt();
+        if (length < 0 || length > maxBytes) {
+            throw new IOException("a field has " + length + " bytes; expected 0 to " + maxBytes);
+        }
+        byte[] field = new byte[length];
+        input.readFully(field);
+        return field;
+    }
+}

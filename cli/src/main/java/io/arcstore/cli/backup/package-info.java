@@ -1,0 +1,5 @@
+/** The backup format and its writer. See docs/backup.md. */
+@NullMarked
+package io.arcstore.cli.backup;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,25 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Extent;
+
+/** Reads a fixed state of an arc in many replies. Each request is answered with a {@link Response.PieceResult}. */
+public sealed interface BackupRequest extends Request {
+    /** A node releases a retained snapshot that has not been read for this long. */
+    int SNAPSHOT_IDLE_TIMEOUT_SECONDS = 60;
+
+    /**
+     * Reads the version of the last write of an arc, linearizably. It is refused with STALE_EPOCH unless the arc has
+     * exactly {@code extent}. The first node of the result is the one that answered.
+     *
+     * @param holdNanos how long the arc then commits nothing, which only its leader accepts; 0 releases that hold
+     * @param isRetained whether the node keeps that state for {@link ReadCapturedArc}
+     */
+    record CaptureArc(long arcId, Extent extent, long snapshotId, long holdNanos, boolean isRetained)
+            implements BackupRequest {}
+
+    /**
+     * Scans a retained snapshot, or is refused with NOT_FOUND. A scan that reaches its end releases the snapshot, unless
+     * its limit is 0, which only restarts the idle timeout.
+     */
+    record ReadCapturedArc(long arcId, long snapshotId, long lastVersion, Scan scan) implements BackupRequest {}
+}

@@ -1,0 +1,16 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Limits;
+import io.arcstore.protocol.BackupRequest;
+import io.arcstore.protocol.Scan;
+
+/** The state of {@code arc} after the write with {@code lastVersion}, as node {@code nodeId} captured it for a backup. */
+public record CapturedArc(Arc arc, long snapshotId, long lastVersion, String nodeId) {
+    /** Returns the request to {@link #nodeId} for up to {@code limit} documents at the start of {@code interval}. */
+    public BackupRequest createRead(Interval interval, int limit) {
+        return new BackupRequest.ReadCapturedArc(
+                arc.id(), snapshotId, lastVersion, new Scan(interval, false, limit, Limits.MAX_COORDINATE_SEGMENTS));
+    }
+}

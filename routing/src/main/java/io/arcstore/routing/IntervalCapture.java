@@ -1,0 +1,129 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.Stripe;
+import io.arcstore.protocol.BackupRequest.CaptureArc;
+import io.arcstore.protocol.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Captures every arc that overlaps an interval.
+ *
+ * <p>Retained snapshots of several arcs are of one moment. The first phase reads the last version of each arc and holds
+ * its commits; the second takes the snapshots and releases the holds. If no version has changed, every snapshot equals
+ * its arc at the moment between the phases. The holds only make that likely. See journal/backup.md.
+ */
+record IntervalCapture(
+        RouterContext context,
+        Interval interval,
+        long snapshotId,
+        boolean isRetained,
+        long timeoutNanos,
+        Consumer<List<CapturedArc>> onSuccess,
+        Consumer<ArcstoreException> onFailure) {
+    private static final long FIRST_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+    private static final int ATTEMPTS_PER_HOLD_DURATION = 4;
+    private static final int MAX_ATTEMPTS = 5 * ATTEMPTS_PER_HOLD_DURATION;
+
+    void startAttempt(int attemptIndex) {
+        List<Arc> arcs = context.table().findCovering(interval);
+        if (attemptIndex == MAX_ATTEMPTS) {
+            onFailure.accept(new ArcstoreException(
+                    ErrorCode.UNAVAILABLE,
+                    arcs == null
+                            ? "epoch " + context.table().getEpoch() + " lacks some pieces of a split"
+                            : "the pieces of a split root changed during " + MAX_ATTEMPTS
+                                    + " attempts to capture them"));
+            return;
+        }
+        Runnable retry = () -> startAttempt(attemptIndex + 1);
+        if (arcs == null) {
+            context.monitor().fetchTopology(timeoutNanos, topology -> retry.run(), onFailure);
+            return;
+        }
+        if (arcs.size() == 1 || !isRetained) {
+            captureArcs(arcs, ArcTarget.ANY_OWNER, 0, retry, onSuccess);
+            return;
+        }
+        long holdNanos = FIRST_HOLD_NANOS << (attemptIndex / ATTEMPTS_PER_HOLD_DURATION);
+        captureArcs(
+                arcs,
+                ArcTarget.LEADER,
+                holdNanos,
+                retry,
+                held -> captureArcs(arcs, ArcTarget.LEADER, 0, retry, captured -> {
+                    if (listVersions(held).equals(listVersions(captured))) {
+                        onSuccess.accept(captured);
+                    } else {
+                        retry.run();
+                    }
+                }));
+    }
+
+    private void captureArcs(
+            List<Arc> arcs,
+            ArcTarget target,
+            long holdNanos,
+            Runnable onSplit,
+            Consumer<List<CapturedArc>> onCaptured) {
+        Map<Long, ArcReply> replies = new TreeMap<>();
+        for (Arc arc : arcs) {
+            CaptureArc request =
+                    new CaptureArc(arc.id(), arc.extent(), snapshotId, holdNanos, isRetained && holdNanos == 0);
+            callArc(request, target, reply -> {
+                replies.put(arc.id(), reply);
+                if (replies.size() == arcs.size()) {
+                    finishPhase(List.copyOf(replies.values()), onSplit, onCaptured);
+                }
+            });
+        }
+    }
+
+    private void callArc(CaptureArc request, ArcTarget target, Consumer<ArcReply> callback) {
+        Extent extent = request.extent();
+        Stripe stripe = extent.stripe();
+        Position start = Position.max(interval.start(), extent.interval().start());
+        context.dispatcher()
+                .start(new IdempotentCall(
+                        context,
+                        target,
+                        () -> context.table().getStripe(start, stripe == null ? 0 : stripe.index()),
+                        arc -> arc.id() == request.arcId() && arc.extent().equals(extent) ? request : null,
+                        timeoutNanos,
+                        callback));
+    }
+
+    private void finishPhase(List<ArcReply> replies, Runnable onSplit, Consumer<List<CapturedArc>> onCaptured) {
+        for (ArcReply reply : replies) {
+            if (!(reply.response() instanceof Response.PieceResult)) {
+                ArcstoreException failure = Router.createFailure(reply.response());
+                if (failure.getCode() == ErrorCode.STALE_EPOCH) {
+                    onSplit.run();
+                } else {
+                    onFailure.accept(failure);
+                }
+                return;
+            }
+        }
+        onCaptured.accept(replies.stream().map(this::toCapturedArc).toList());
+    }
+
+    private CapturedArc toCapturedArc(ArcReply reply) {
+        Response.PieceResult result = (Response.PieceResult) reply.response();
+        return new CapturedArc(
+                reply.arc(), snapshotId, result.lastVersion(), result.nodes().get(0));
+    }
+
+    private static List<Long> listVersions(List<CapturedArc> arcs) {
+        return arcs.stream().map(CapturedArc::lastVersion).toList();
+    }
+}

@@ -1,0 +1,164 @@
+package io.arcstore.verification.simulation;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.protocol.BackupRequest;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScanResult;
+import io.arcstore.routing.CapturedArc;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.Environment;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The snapshots that a backup reads, of a root in three pieces. */
+class BackupCaptureTest {
+    private static final String ROOT = "sellers/1";
+    private static final List<String> PIECES = List.of(ROOT + "/a", ROOT + "/b", ROOT + "/c");
+
+    private SimulatedCluster cluster;
+    private SimulatedClient client;
+    private int acknowledgedNumber;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void snapshotsOfASplitRootAreOfOneMomentWhileWritesRun(long seed) {
+        startCluster(seed);
+        writeSequence(0);
+        writeBatches(0);
+        cluster.runFor(SECOND);
+        for (int round = 0; round < 40; round++) {
+            int minimumNumber = acknowledgedNumber;
+            List<CapturedArc> arcs = captureRoot();
+            cluster.waitUntil("a later write", () -> acknowledgedNumber > minimumNumber + PIECES.size());
+            Map<String, Integer> values = readValues(arcs);
+
+            List<Integer> numbers = PIECES.stream()
+                    .map(piece -> values.get(piece + "/sequence"))
+                    .sorted()
+                    .toList();
+            int highest = numbers.getLast();
+            assertThat(highest).isGreaterThanOrEqualTo(minimumNumber);
+            assertThat(numbers).containsExactly(highest - 2, highest - 1, highest);
+            assertThat(PIECES.stream()
+                            .map(piece -> values.get(piece + "/batch"))
+                            .distinct())
+                    .doesNotContainNull()
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void snapshotOutlivesAMoveAndADeletion() {
+        startCluster(1);
+        client.put(PIECES.getLast(), "7").awaitValue();
+        List<CapturedArc> arcs = captureRoot();
+        client.delete(PIECES.getLast()).awaitValue();
+        for (CapturedArc captured : arcs) {
+            List<String> otherNodes = cluster.getNodeIds().stream()
+                    .filter(nodeId -> !nodeId.equals(captured.nodeId()))
+                    .toList();
+            cluster.getOperator().orderMove(captured.arc().id(), otherNodes).awaitValue();
+            cluster.waitUntil(
+                    "the replica is deleted",
+                    () -> cluster.getInspector()
+                                    .findReplica(
+                                            captured.nodeId(), captured.arc().id())
+                            == null);
+        }
+        assertThat(readValues(arcs)).isEqualTo(Map.of(PIECES.getLast(), 7));
+    }
+
+    @Test
+    void snapshotIsReleasedWhenReadToItsEndOrAbandoned() {
+        startCluster(1);
+        List<CapturedArc> arcs = captureRoot();
+        long idleTimeoutNanos = BackupRequest.SNAPSHOT_IDLE_TIMEOUT_SECONDS * SECOND;
+        cluster.runFor(idleTimeoutNanos / 2);
+        readSnapshot(arcs.getFirst(), Position.MIN, 0);
+        cluster.runFor(idleTimeoutNanos / 2 + SECOND);
+
+        assertThat(readSnapshot(arcs.getFirst(), Position.MIN, 1)).isInstanceOf(Response.PieceResult.class);
+        assertThat(arcs)
+                .allSatisfy(arc -> assertThat(readSnapshot(arc, Position.MIN, 1))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND));
+    }
+
+    private void startCluster(long seed) {
+        cluster = SimulatedCluster.start(Environment.create(seed, null), ClusterConfig.of(4, 2));
+        client = cluster.createClient();
+        // The client keeps its topology from before the splits.
+        client.get(ROOT).awaitValue();
+        for (String piece : PIECES.subList(1, PIECES.size())) {
+            cluster.getOperator().orderRangeSplit(piece).awaitValue();
+            cluster.awaitHealthy();
+        }
+    }
+
+    /** Writes consecutive numbers to the pieces in turn, each after the previous one was acknowledged. */
+    private void writeSequence(int number) {
+        Reply<Long> reply = client.put(PIECES.get(number % PIECES.size()) + "/sequence", Integer.toString(number));
+        reply.addListener(() -> {
+            assertThat(reply.findErrorCode()).isNull();
+            acknowledgedNumber = number;
+            writeSequence(number + 1);
+        });
+    }
+
+    private void writeBatches(int number) {
+        client.write(PIECES.stream()
+                        .map(piece -> Mutation.put(piece + "/batch", Integer.toString(number)))
+                        .toList())
+                .addListener(() -> writeBatches(number + 1));
+    }
+
+    private List<CapturedArc> captureRoot() {
+        Reply<List<CapturedArc>> reply =
+                client.captureInterval(Interval.ofSubtree(cluster.getInspector().getPosition(ROOT)));
+        assertThat(reply.awaitValue()).hasSameSizeAs(PIECES);
+        return reply.awaitValue();
+    }
+
+    /** Reads one document per request. */
+    private Map<String, Integer> readValues(List<CapturedArc> arcs) {
+        Map<String, Integer> values = new TreeMap<>();
+        for (CapturedArc arc : arcs) {
+            Position start = Position.MIN;
+            ScanResult result;
+            do {
+                result = readSnapshot(arc, start, 1)
+                        .requireType(Response.PieceResult.class)
+                        .results()
+                        .getFirst();
+                for (StoredDocument document : result.documents()) {
+                    values.put(
+                            PositionCodec.decode(document.position()).toString(),
+                            Integer.valueOf(new String(document.json(), UTF_8)));
+                    start = document.position().getSuccessor();
+                }
+            } while (result.hasMore());
+        }
+        return values;
+    }
+
+    private Response readSnapshot(CapturedArc arc, Position start, int limit) {
+        return cluster.getOperator()
+                .callNode(arc.nodeId(), arc.createRead(new Interval(start, Position.MAX), limit))
+                .awaitValue();
+    }
+}
