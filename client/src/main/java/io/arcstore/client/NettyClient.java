@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +41,7 @@ final class NettyClient implements ArcstoreClient {
     private final Connector connector;
     private final EventLoopGroup group;
     private final List<ClientLoop> loops;
+    private final LoopAffinity affinity;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -52,6 +52,7 @@ final class NettyClient implements ArcstoreClient {
         this.connector = new Connector(options);
         this.group = new MultiThreadIoEventLoopGroup(
                 options.ioThreadCount(), new DefaultThreadFactory("arcstore-client", true), NioIoHandler.newFactory());
+        this.affinity = new LoopAffinity(options.ioThreadCount());
         this.loops = Stream.generate(() -> new ClientLoop(group.next(), connector, options))
                 .limit(options.ioThreadCount())
                 .toList();
@@ -62,14 +63,17 @@ final class NettyClient implements ArcstoreClient {
         Objects.requireNonNull(coordinate, "coordinate");
         List<Subring> copy = List.copyOf(subrings);
         return submitCall(
+                coordinate,
                 (router, call) -> router.read(coordinate, copy, readTimeoutNanos, call::setResult, call::setFailure));
     }
 
     @Override
     public CompletableFuture<Long> batchAsync(List<Operation> operations) {
         List<Operation> copy = List.copyOf(operations);
-        return submitCall((router, call) ->
-                router.write(copy, options.writeTimeout().toNanos(), call::setResult, call::setFailure));
+        return submitCall(
+                copy.isEmpty() ? null : copy.get(0).coordinate(),
+                (router, call) ->
+                        router.write(copy, options.writeTimeout().toNanos(), call::setResult, call::setFailure));
     }
 
     @Override
@@ -141,7 +145,12 @@ final class NettyClient implements ArcstoreClient {
     }
 
     private <T> CompletableFuture<T> submitCall(BiConsumer<Router, AdmittedCall<T>> starter) {
-        ClientLoop loop = loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
+        return submitCall(null, starter);
+    }
+
+    private <T> CompletableFuture<T> submitCall(
+            @Nullable String coordinate, BiConsumer<Router, AdmittedCall<T>> starter) {
+        ClientLoop loop = loops.get(affinity.selectLoop(coordinate));
         AdmittedCall<T> call = new AdmittedCall<>(loop.getRouter(), starter);
         int callCount = inFlightCount.incrementAndGet();
         if (callCount > options.maxInFlightRequests()) {
@@ -176,6 +185,7 @@ final class NettyClient implements ArcstoreClient {
 
         @Override
         void startCall() {
+            affinity.offerTopology(router.findTopology());
             try {
                 starter.accept(router, this);
             } catch (RuntimeException failure) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class HedgedSelection extends OwnerSelection {
     private static final long CONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int DELAYS_UNTIL_OVERDUE = 25;
+    private static final int READS_PER_CONNECTION_CHECK = 64;
 
     HedgedSelection(RouterContext context) {
         super(context);
@@ -71,8 +72,20 @@ final class HedgedSelection extends OwnerSelection {
             attempt.peer.onTimelyRead(nowNanos);
         }
         context.hedgePolicy().recordRead(latencyNanos);
+        if (++route.readCount % READS_PER_CONNECTION_CHECK == 0) {
+            connectToOwners(route, nowNanos);
+        }
         if (route.reader == null || (hasRefusals() && route.leader == null)) {
             route.reader = attempt.peer.nodeId;
+        }
+    }
+
+    /** Spares a later hedge the connection and its handshake. */
+    private void connectToOwners(Route route, long nowNanos) {
+        for (Peer peer : context.table().getCandidates(route)) {
+            if (!peer.isConnected()) {
+                context.monitor().ping(peer, nowNanos);
+            }
         }
     }
 

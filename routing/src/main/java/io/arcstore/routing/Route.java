@@ -27,6 +27,7 @@ final class Route {
     long lastPollNanos = Long.MIN_VALUE / 2;
 
     int pollCount;
+    long readCount;
 
     Route(Arc arc) {
         this.arc = arc;
