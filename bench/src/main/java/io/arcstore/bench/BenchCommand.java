@@ -9,6 +9,7 @@ import io.arcstore.bench.driver.PostgresqlDriver;
 import io.arcstore.bench.driver.ProcessCpu;
 import io.arcstore.bench.operations.OperationsCommand;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.model.ArcstoreException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -81,7 +82,7 @@ public final class BenchCommand implements Callable<Integer> {
                         "--giant-seller cannot be combined with --peer, --find-max-rate, --skip-load or --shard");
             }
             BenchSettings.requireRange("--io-threads", ioThreadCount, 1, 256);
-            if (cluster.getSelectorCount() + (peerDirectory == null ? 0 : 1) > 1) {
+            if (cluster.isExplicit() && peerDirectory != null) {
                 throw new IllegalArgumentException("--directory, --seeds and --peer are mutually exclusive");
             }
             guarantee = BenchSettings.parseChoice("--read-concern", readConcern, ReadGuarantee.class);
@@ -93,7 +94,9 @@ public final class BenchCommand implements Callable<Integer> {
             if (giantSeller.orderCount > 0 && driver instanceof ArcstoreDriver arcstore) {
                 GiantSellerReport report = new GiantSellerScenario(
                                 arcstore, settings, giantSeller, commandLine.getErr())
-                        .run(cluster::measureDiskBytes);
+                        .run(() -> cluster.findDirectory()
+                                .map(directory -> new LocalNodes(directory).measureDiskBytes())
+                                .orElse(0L));
                 return printReport(report, report.toText(), report.wrongAnswerCount());
             }
             Report report = new Benchmark(driver, settings, commandLine.getErr()).run();
@@ -112,17 +115,17 @@ public final class BenchCommand implements Callable<Integer> {
         return wrongAnswerCount == 0 ? 0 : 1;
     }
 
-    private Driver openArcstore() {
-        ArcstoreClient client = ArcstoreClient.connect(cluster.readClientOptions()
+    private Driver openArcstore() throws IOException {
+        ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions()
                 .withIoThreadCount(ioThreadCount)
                 .withMaxInFlightRequests(2 * Trial.MAX_IN_FLIGHT_COUNT));
         // The operating system also reports the CPU time of a paused node, and reading it costs the nodes nothing.
         return new ArcstoreDriver(
                 client,
                 settings.getDataset(),
-                () -> cluster.isLocal()
-                        ? ProcessCpu.getCpuNanos(cluster.findNodeProcesses())
-                        : ArcstoreDriver.fetchCpuNanos(client));
+                () -> cluster.findDirectory()
+                        .map(directory -> ProcessCpu.getCpuNanos(new LocalNodes(directory).findProcesses()))
+                        .orElseGet(() -> ArcstoreDriver.fetchCpuNanos(client)));
     }
 
     private Driver openPeer(Peer peer, ReadGuarantee guarantee) throws SQLException {

@@ -4,6 +4,7 @@ import io.arcstore.bench.BenchCommand;
 import io.arcstore.cli.admin.DrainCommand;
 import io.arcstore.cli.admin.ResumeCommand;
 import io.arcstore.cli.admin.SplitCommand;
+import io.arcstore.cli.admin.TokenCommand;
 import io.arcstore.cli.cluster.ClusterCommand;
 import io.arcstore.cli.cluster.DemoCommand;
 import io.arcstore.cli.cluster.NodeCommand;
@@ -19,6 +20,7 @@ import io.arcstore.cli.data.ReadCommand;
 import io.arcstore.cli.data.RestoreCommand;
 import io.arcstore.cli.data.StatusCommand;
 import io.arcstore.cli.gateway.GatewayCommand;
+import io.arcstore.cli.security.CertificatesCommand;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;
@@ -54,6 +56,8 @@ public final class Main {
             DrainCommand.class,
             ResumeCommand.class,
             SplitCommand.class,
+            TokenCommand.class,
+            CertificatesCommand.class,
             BenchCommand.class);
 
     private Main() {}

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.cli.cluster.Polling;
 import io.arcstore.cli.cluster.Processes;
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +61,7 @@ public final class TestCluster implements AutoCloseable {
 
     public ArcstoreClient connect() throws IOException {
         ClusterFile file = getFile();
-        return ArcstoreClient.connect(ClientOptions.of(file.seeds(), file.token())
+        return ArcstoreClient.connect(file.toClientOptions(directory, file.token())
                 .withReadTimeout(Duration.ofSeconds(60))
                 .withWriteTimeout(Duration.ofSeconds(60)));
     }

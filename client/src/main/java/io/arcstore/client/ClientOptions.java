@@ -1,12 +1,15 @@
 package io.arcstore.client;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a client connects.
  *
  * @param seeds {@code host:port} of one or more nodes
+ * @param caFile the PEM certificate of the authority of the cluster; without it the client connects only to loopback
  * @param readTimeout the time after which a read fails with UNAVAILABLE, retries included
  * @param writeTimeout the time after which a write fails with UNAVAILABLE or OUTCOME_UNKNOWN, retries included
  * @param statusTimeout the time after which a node that has not sent its status counts as unreachable
@@ -15,6 +18,7 @@ import java.util.List;
 public record ClientOptions(
         List<String> seeds,
         String token,
+        @Nullable Path caFile,
         Duration readTimeout,
         Duration writeTimeout,
         Duration statusTimeout,
@@ -33,28 +37,36 @@ public record ClientOptions(
     /** Returns the defaults: 5 s for reads, 10 s for writes, 2 s for status, one I/O thread, 16,384 calls in flight. */
     public static ClientOptions of(List<String> seeds, String token) {
         return new ClientOptions(
-                seeds, token, Duration.ofSeconds(5), Duration.ofSeconds(10), Duration.ofSeconds(2), 1, 16_384);
+                seeds, token, null, Duration.ofSeconds(5), Duration.ofSeconds(10), Duration.ofSeconds(2), 1, 16_384);
+    }
+
+    public ClientOptions withCaFile(@Nullable Path file) {
+        return new ClientOptions(
+                seeds, token, file, readTimeout, writeTimeout, statusTimeout, ioThreadCount, maxInFlightRequests);
     }
 
     public ClientOptions withReadTimeout(Duration timeout) {
         return new ClientOptions(
-                seeds, token, timeout, writeTimeout, statusTimeout, ioThreadCount, maxInFlightRequests);
+                seeds, token, caFile, timeout, writeTimeout, statusTimeout, ioThreadCount, maxInFlightRequests);
     }
 
     public ClientOptions withWriteTimeout(Duration timeout) {
-        return new ClientOptions(seeds, token, readTimeout, timeout, statusTimeout, ioThreadCount, maxInFlightRequests);
+        return new ClientOptions(
+                seeds, token, caFile, readTimeout, timeout, statusTimeout, ioThreadCount, maxInFlightRequests);
     }
 
     public ClientOptions withStatusTimeout(Duration timeout) {
-        return new ClientOptions(seeds, token, readTimeout, writeTimeout, timeout, ioThreadCount, maxInFlightRequests);
+        return new ClientOptions(
+                seeds, token, caFile, readTimeout, writeTimeout, timeout, ioThreadCount, maxInFlightRequests);
     }
 
     public ClientOptions withIoThreadCount(int count) {
-        return new ClientOptions(seeds, token, readTimeout, writeTimeout, statusTimeout, count, maxInFlightRequests);
+        return new ClientOptions(
+                seeds, token, caFile, readTimeout, writeTimeout, statusTimeout, count, maxInFlightRequests);
     }
 
     public ClientOptions withMaxInFlightRequests(int count) {
-        return new ClientOptions(seeds, token, readTimeout, writeTimeout, statusTimeout, ioThreadCount, count);
+        return new ClientOptions(seeds, token, caFile, readTimeout, writeTimeout, statusTimeout, ioThreadCount, count);
     }
 
     /** Omits the token, so that the options can be logged. */

@@ -11,11 +11,13 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the sockets of one client. Host names are resolved on separate threads, because that call blocks. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -28,11 +30,13 @@ final class Connector implements AutoCloseable {
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
     private final Hello hello;
+    private final @Nullable SslContext tls;
     private final ExecutorService resolver =
             Executors.newFixedThreadPool(RESOLVER_THREAD_COUNT, new DefaultThreadFactory("arcstore-resolver", true));
 
     Connector(ClientOptions options) {
         this.hello = new Hello.Client(options.token());
+        this.tls = options.caFile() == null ? null : ClientTls.createContext(options.caFile());
     }
 
     Hello getHello() {
@@ -57,8 +61,10 @@ final class Connector implements AutoCloseable {
     }
 
     /** Adds every handler of a socket to {@code remote}, which keeps the host name that it was resolved from. */
-    @SuppressWarnings("UnusedVariable")
     private void buildPipeline(SocketChannel channel, InetSocketAddress remote, NodeConnection connection) {
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc(), remote.getHostString(), remote.getPort()));
+        }
         int lengthBytes = Frames.LENGTH_BYTES;
         channel.pipeline()
                 .addLast(new LengthFieldBasedFrameDecoder(
@@ -67,6 +73,10 @@ final class Connector implements AutoCloseable {
     }
 
     private void connectSocket(InetSocketAddress remote, EventLoop eventLoop, NodeConnection connection) {
+        if (tls == null && !remote.getAddress().isLoopbackAddress()) {
+            connection.close("TLS is required off loopback, but no CA file is set (--ca-file)");
+            return;
+        }
         new Bootstrap()
                 .group(eventLoop)
                 .channelFactory(NioSocketChannel::new)

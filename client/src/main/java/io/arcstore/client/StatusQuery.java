@@ -1,6 +1,8 @@
 package io.arcstore.client;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
@@ -52,6 +54,11 @@ final class StatusQuery {
 
     private CompletableFuture<ClusterStatus> collectNewestReports() {
         return collectReports().thenCompose(status -> {
+            for (CompletableFuture<Response> response : responsesByAddress.values()) {
+                if (response.join() instanceof Response.Refusal refusal && refusal.code() == ErrorCode.FORBIDDEN) {
+                    throw new ArcstoreException(refusal.code(), refusal.message());
+                }
+            }
             Topology known = status.topology();
             NodeReport newest = Collections.max(status.nodes(), Comparator.comparingLong(NodeReport::getEpoch));
             if (newest.getEpoch() <= known.getEpoch()) {

@@ -1,5 +1,6 @@
 package io.arcstore.model;
 
+import io.arcstore.model.access.AccessToken;
 import java.util.List;
 
 /**
@@ -16,7 +17,8 @@ public record ClusterState(
         List<Member> members,
         List<String> removedNodeIds,
         List<String> drainedNodeIds,
-        boolean isRebalancing) {
+        boolean isRebalancing,
+        List<AccessToken> tokens) {
     /** Creates a state in which no change of the members is pending. */
     public ClusterState(
             long updatedEpoch,
@@ -24,10 +26,15 @@ public record ClusterState(
             List<Member> members,
             List<String> removedNodeIds,
             List<String> drainedNodeIds) {
-        this(updatedEpoch, settings, members, removedNodeIds, drainedNodeIds, false);
+        this(updatedEpoch, settings, members, removedNodeIds, drainedNodeIds, false, List.of());
     }
 
     public boolean isDraining() {
         return !drainedNodeIds.isEmpty();
+    }
+
+    public ClusterState withoutTokens() {
+        return new ClusterState(
+                updatedEpoch, settings, members, removedNodeIds, drainedNodeIds, isRebalancing, List.of());
     }
 }

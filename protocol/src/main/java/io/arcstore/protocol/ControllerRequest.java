@@ -2,6 +2,7 @@ package io.arcstore.protocol;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
+import io.arcstore.model.access.AccessToken;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,12 @@ public sealed interface ControllerRequest extends Request {
 
     /** Ranges that start at {@code children}, which need not exist. */
     record Boundaries(List<String> children) implements SplitLayout {}
+
+    /** Adds an access token, and answers {@link ControllerResponse.Committed}. */
+    record CreateToken(AccessToken token) implements ControllerRequest {}
+
+    /** Revokes the token with {@code digest}, if there is one, and answers {@link ControllerResponse.Committed}. */
+    record RevokeToken(String digest) implements ControllerRequest {}
 
     /** What a {@link ChangeMembers} does. */
     sealed interface MemberChange {}

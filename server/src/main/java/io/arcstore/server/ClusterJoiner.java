@@ -1,7 +1,6 @@
 package io.arcstore.server;
 
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
@@ -11,6 +10,7 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.net.NodeLoop;
 import java.time.Duration;
 import java.util.List;
@@ -109,7 +109,8 @@ final class ClusterJoiner implements AutoCloseable {
             return stored != null;
         }
         String seed = seeds.get(attemptCount++ % seeds.size());
-        try (ArcstoreClient client = ArcstoreClient.open(ClientOptions.of(seeds, configuration.token()))) {
+        try (ArcstoreClient client =
+                ArcstoreClient.open(configuration.credentials().toClientOptions(seeds))) {
             Topology topology = fetchTopologyAsMember(client, seed, stored);
             loop.execute(() -> {
                 if (!isSuspended() && node.getTopology() == null) {

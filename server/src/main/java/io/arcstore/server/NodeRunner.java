@@ -1,5 +1,6 @@
 package io.arcstore.server;
 
+import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.storage.CorruptDataException;
 import io.arcstore.storage.DataDirectory;
 import java.io.IOException;

@@ -1,13 +1,12 @@
 package io.arcstore.server;
 
-import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.node.Node;
 import io.arcstore.node.NodeOptions;
 import io.arcstore.node.NodePorts;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import io.arcstore.server.net.Authenticator;
+import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.net.NodeLoop;
 import io.arcstore.server.net.NodeNetwork;
 import io.arcstore.storage.DataDirectory;
@@ -36,10 +35,7 @@ final class NodeServer implements AutoCloseable {
 
     NodeServer(NodeConfiguration configuration) {
         this.configuration = configuration;
-        Member member = configuration.member();
-        Authenticator authenticator = new Authenticator(member.id(), member.address(), configuration.token());
-        network =
-                new NodeNetwork(member.id(), loop, authenticator, configuration.heapBytes() / 16, this::handleRequest);
+        network = new NodeNetwork(configuration, loop, this::handleRequest);
         joiner = new ClusterJoiner(configuration, loop, network::getAnnouncedAddresses);
     }
 

@@ -31,6 +31,10 @@ final class ClusterDirectory {
         return path.resolve("nodes").resolve(nodeId);
     }
 
+    Path getCertificatesDirectory() {
+        return path.resolve(ClusterFile.CERTIFICATES_DIRECTORY);
+    }
+
     Path getLogFile(String processName) {
         return path.resolve("logs").resolve(processName + ".log");
     }

@@ -37,6 +37,9 @@ final class ClusterStartCommand extends LocalClusterCommand {
             description = "The memory of each node from now on. Default: a share of half the machine, 256m to 4g.")
     private @Nullable String memory;
 
+    @Option(names = "--tls", description = "Make the nodes of a new cluster use TLS, as they do on separate machines.")
+    private boolean usesTls;
+
     @Mixin
     private final CreationOptions creation = new CreationOptions();
 
@@ -47,6 +50,7 @@ final class ClusterStartCommand extends LocalClusterCommand {
         requireRange(command, "--zones", zoneCount, 1, MAX_NODE_COUNT);
         requireRange(command, "--base-port", basePort, 1, MAX_PORT - count);
         LocalCluster cluster = new LocalCluster(directory);
+        cluster.setUsesTls(usesTls);
         ClusterFile file = ClusterFile.exists(directory)
                 ? cluster.restartCluster(creation, memory)
                 : cluster.createCluster(count, basePort, zoneCount, creation, memory);

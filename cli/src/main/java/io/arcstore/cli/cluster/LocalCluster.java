@@ -1,21 +1,21 @@
 package io.arcstore.cli.cluster;
 
-import io.arcstore.client.ClientOptions;
+import io.arcstore.cli.security.CertificateAuthority;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
+import io.arcstore.model.access.TokenText;
 import io.arcstore.model.planner.MemberValidator;
 import io.arcstore.protocol.ControllerResponse;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,15 +27,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations on a cluster whose processes all run on this machine. */
 final class LocalCluster {
-    private static final int TOKEN_BYTES = 32;
     private static final int TOPOLOGY_SOURCE_COUNT = 3;
+    private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(3650);
 
     private final ClusterDirectory directory;
     private final LocalProcesses processes;
+    private boolean usesTls;
 
     LocalCluster(Path path) throws IOException {
         directory = new ClusterDirectory(path);
         processes = new LocalProcesses(directory);
+    }
+
+    /** Sets whether {@link #createCluster} creates certificates, which the nodes then use. */
+    void setUsesTls(boolean isEnabled) {
+        usesTls = isEnabled;
     }
 
     void setJavaOptions(String options) {
@@ -54,14 +60,13 @@ final class LocalCluster {
                 .mapToObj(index -> directory.describeNode(index + 1, basePort, "z" + (index % zoneCount + 1)))
                 .toList();
         MemberValidator.validateMembers(creation.toSettings(nodeCount), toMembers(nodes, 1));
-        byte[] token = new byte[TOKEN_BYTES];
-        new SecureRandom().nextBytes(token);
+        String token = TokenText.generateSecret();
+        if (usesTls) {
+            CertificateAuthority.openOrCreate(directory.getCertificatesDirectory(), token)
+                    .issueForNode(ClusterDirectory.HOST, CERTIFICATE_VALIDITY);
+        }
         directory.createFile(new ClusterFile(
-                "http://" + ClusterDirectory.HOST + ":" + basePort,
-                0,
-                HexFormat.of().formatHex(token),
-                getAddresses(nodes),
-                nodes));
+                "http://" + ClusterDirectory.HOST + ":" + basePort, 0, token, getAddresses(nodes), nodes));
         return startProcesses(creation, memory, true);
     }
 
@@ -218,7 +223,7 @@ final class LocalCluster {
 
     private ClusterStartup openStartup() throws IOException {
         ClusterFile file = directory.loadFile();
-        return new ClusterStartup(ClientOptions.of(file.seeds(), file.token()), processes::checkLaunched);
+        return new ClusterStartup(file.toClientOptions(directory.getPath(), file.token()), processes::checkLaunched);
     }
 
     private static List<String> getAddresses(List<ClusterFile.Node> nodes) {

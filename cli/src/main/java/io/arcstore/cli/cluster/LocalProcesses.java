@@ -1,5 +1,6 @@
 package io.arcstore.cli.cluster;
 
+import io.arcstore.cli.security.CertificateAuthority;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.client.options.TokenOptions;
 import io.arcstore.model.ArcstoreException;
@@ -105,6 +106,11 @@ final class LocalProcesses {
         List<String> arguments =
                 new ArrayList<>(List.of("node", "run", "--id", node.id(), "--data-directory", dataDirectory));
         arguments.addAll(List.of("--address", node.address(), "--zone", node.zone(), "--memory", memory));
+        Path tlsDirectory =
+                CertificateAuthority.getNodeDirectory(directory.getCertificatesDirectory(), ClusterDirectory.HOST);
+        if (Files.exists(tlsDirectory)) {
+            arguments.addAll(List.of("--tls-directory", tlsDirectory.toString()));
+        }
         if (!seeds.isEmpty()) {
             arguments.addAll(List.of("--seeds", String.join(",", seeds)));
         }

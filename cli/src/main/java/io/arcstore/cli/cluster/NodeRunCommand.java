@@ -1,13 +1,17 @@
 package io.arcstore.cli.cluster;
 
+import io.arcstore.cli.security.CertificateAuthority;
 import io.arcstore.client.Addresses;
 import io.arcstore.client.options.TokenOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
-import io.arcstore.server.NodeConfiguration;
 import io.arcstore.server.NodeRunner;
+import io.arcstore.server.net.NodeConfiguration;
+import io.arcstore.server.security.NodeCredentials;
+import io.arcstore.server.security.ServerTls;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +32,7 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 final class NodeRunCommand implements Callable<Integer> {
     private static final long STOP_TIMEOUT_SECONDS = 20;
+    private static final int MIN_TOKEN_LENGTH = 16;
 
     @Option(
             names = "--id",
@@ -86,6 +91,13 @@ final class NodeRunCommand implements Callable<Integer> {
     @SuppressWarnings("UnusedVariable")
     private @Nullable String memory;
 
+    @Option(
+            names = "--tls-directory",
+            paramLabel = "D",
+            description =
+                    "This node's directory from 'certificates create', which also has the root token. Required off loopback.")
+    private @Nullable Path tlsDirectory;
+
     @Mixin
     private final TokenOptions tokenOptions = new TokenOptions();
 
@@ -110,12 +122,8 @@ final class NodeRunCommand implements Callable<Integer> {
     }
 
     private NodeConfiguration createConfiguration() throws IOException {
-        String token = tokenOptions
-                .findToken()
-                .orElseThrow(() -> new ArcstoreException(
-                        ErrorCode.UNAUTHENTICATED,
-                        "a node needs the root token of its cluster; set " + TokenOptions.ENVIRONMENT_VARIABLE
-                                + " or pass --token-file"));
+        ServerTls tls = tlsDirectory == null ? null : ServerTls.loadForNode(tlsDirectory);
+        NodeCredentials credentials = new NodeCredentials(readRootToken(), tls);
         String host = Addresses.parseAddress(address).getHostString();
         Member member = new Member(nodeId, address, zone, Objects.requireNonNullElse(machine, host), weight, false);
         return new NodeConfiguration(
@@ -123,7 +131,23 @@ final class NodeRunCommand implements Callable<Integer> {
                 Addresses.resolveAddress(Objects.requireNonNullElse(listenAddress, address)),
                 dataDirectory,
                 seeds,
-                token,
+                credentials,
                 Runtime.getRuntime().maxMemory());
+    }
+
+    private String readRootToken() throws IOException {
+        String token = tokenOptions.findToken().orElse("");
+        if (token.isEmpty() && tlsDirectory != null) {
+            token = Files.readString(tlsDirectory.resolve(CertificateAuthority.TOKEN_FILE))
+                    .strip();
+        }
+        if (token.length() < MIN_TOKEN_LENGTH) {
+            throw new ArcstoreException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "a node needs the root token of its cluster, of at least " + MIN_TOKEN_LENGTH
+                            + " characters; pass --tls-directory or --token-file, or set "
+                            + TokenOptions.ENVIRONMENT_VARIABLE);
+        }
+        return token;
     }
 }

@@ -5,10 +5,13 @@ import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.server.gateway.Gateway;
 import io.arcstore.server.gateway.GatewayOptions;
+import io.arcstore.server.security.ServerTls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -39,6 +42,12 @@ final class GatewayRunCommand implements Callable<Integer> {
             description = "The number of event loops. Default: half the cores, at most 4.")
     private int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
+    @Option(
+            names = "--tls-directory",
+            paramLabel = "D",
+            description = "Serve HTTPS with this directory from 'certificates create'. Required off loopback.")
+    private @Nullable Path tlsDirectory;
+
     @Spec
     @SuppressWarnings("NullAway.Init")
     private CommandSpec command;
@@ -52,11 +61,14 @@ final class GatewayRunCommand implements Callable<Integer> {
             throw new ParameterException(
                     command.commandLine(), "--threads is " + threadCount + "; expected at least 1");
         }
+        ServerTls tls = tlsDirectory == null ? null : ServerTls.loadForGateway(tlsDirectory);
         ClientOptions clientOptions = cluster.toClientOptions();
         try (ArcstoreClient client =
                 ArcstoreClient.open(clientOptions.withIoThreadCount(Math.ceilDiv(threadCount, 2)))) {
             Gateway gateway = new Gateway(
-                    GatewayOptions.of(new InetSocketAddress(host, port), threadCount), client, clientOptions.token());
+                    GatewayOptions.of(new InetSocketAddress(host, port), threadCount, tls),
+                    client,
+                    clientOptions.token());
             Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "arcstore-gateway-shutdown"));
             LOG.info("The gateway listens on {}", gateway.getUrl());
             gateway.awaitTermination();

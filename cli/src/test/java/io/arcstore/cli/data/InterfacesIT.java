@@ -226,7 +226,7 @@ class InterfacesIT {
         gateway.fetchText("PUT", path, "2", "Idempotency-Key", "second");
 
         ClusterFile file = cluster.getFile();
-        GatewayOptions options = GatewayOptions.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1);
+        GatewayOptions options = GatewayOptions.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null);
         try (Gateway otherGateway = new Gateway(options, client, file.token());
                 GatewayClient other = new GatewayClient(otherGateway.getUrl(), file.token())) {
             assertThat(other.fetchText("PUT", path, "1", "Idempotency-Key", "first"))

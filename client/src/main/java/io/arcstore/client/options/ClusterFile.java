@@ -1,14 +1,12 @@
 package io.arcstore.client.options;
 
+import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.json.JsonReader;
 import io.arcstore.model.json.JsonWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +20,9 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
 
     /** The cluster directory of commands that have no {@code --directory}, relative to the working directory. */
     public static final Path DEFAULT_DIRECTORY = Path.of(".arcstore");
+
+    /** The subdirectory that exists if the nodes use TLS. */
+    public static final String CERTIFICATES_DIRECTORY = "certificates";
 
     private static final int FORMAT_VERSION = 1;
 
@@ -39,6 +40,12 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
     public ClusterFile {
         seeds = List.copyOf(seeds);
         nodes = List.copyOf(nodes);
+    }
+
+    /** Returns how to connect to this cluster, whose directory is {@code directory}. */
+    public ClientOptions toClientOptions(Path directory, String clientToken) {
+        Path caFile = directory.resolve(CERTIFICATES_DIRECTORY).resolve("ca.crt");
+        return ClientOptions.of(seeds, clientToken).withCaFile(Files.exists(caFile) ? caFile : null);
     }
 
     /** Replaces the nodes, and makes their addresses the seeds. */
@@ -63,17 +70,7 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
 
     /** Replaces the file atomically. Only its owner can read it at any time, because it holds the token. */
     public void save(Path directory) throws IOException {
-        Path temporaryFile = Files.createTempFile(
-                directory,
-                FILE_NAME,
-                ".tmp",
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        try {
-            Files.write(temporaryFile, toJson(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(temporaryFile);
-        }
+        PrivateFiles.writeFile(directory.resolve(FILE_NAME), toJson());
     }
 
     /** Omits the token. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,6 +26,13 @@ public final class ClusterOptions {
     @Option(names = "--seeds", paramLabel = "HOST:PORT", split = ",", description = "The addresses of some nodes.")
     private @Nullable List<String> seeds;
 
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:ARCSTORE_CA_FILE}",
+            description = "With --seeds: use TLS and trust this authority. Default: ARCSTORE_CA_FILE.")
+    private @Nullable Path caFile;
+
     @Mixin
     private final TokenOptions token = new TokenOptions();
 
@@ -35,20 +43,33 @@ public final class ClusterOptions {
     /** Returns the seeds and the token. A local cluster supplies its own token, unless there is a {@code --token-file}. */
     public ClientOptions toClientOptions() throws IOException {
         if (seeds == null) {
-            ClusterFile cluster =
-                    ClusterFile.load(Objects.requireNonNullElse(directory, ClusterFile.DEFAULT_DIRECTORY));
-            return ClientOptions.of(
-                    cluster.seeds(), token.hasTokenFile() ? token.findToken().orElseThrow() : cluster.token());
+            Path path = findDirectory().orElseThrow();
+            ClusterFile cluster = ClusterFile.load(path);
+            return cluster.toClientOptions(
+                    path, token.hasTokenFile() ? token.findToken().orElseThrow() : cluster.token());
         }
         if (directory != null) {
             throw new ParameterException(command.commandLine(), "--directory and --seeds are mutually exclusive");
         }
         return ClientOptions.of(
-                seeds,
-                token.findToken()
-                        .orElseThrow(() -> new ArcstoreException(
-                                ErrorCode.UNAUTHENTICATED,
-                                "--seeds needs a token; set " + TokenOptions.ENVIRONMENT_VARIABLE
-                                        + " or pass --token-file")));
+                        seeds,
+                        token.findToken()
+                                .orElseThrow(() -> new ArcstoreException(
+                                        ErrorCode.UNAUTHENTICATED,
+                                        "--seeds needs a token; set " + TokenOptions.ENVIRONMENT_VARIABLE
+                                                + " or pass --token-file")))
+                .withCaFile(caFile);
+    }
+
+    /** Returns whether {@code --directory} or {@code --seeds} was given. */
+    public boolean isExplicit() {
+        return directory != null || seeds != null;
+    }
+
+    /** Returns the directory of the cluster, unless it is selected by its seeds. */
+    public Optional<Path> findDirectory() {
+        return seeds == null
+                ? Optional.of(Objects.requireNonNullElse(directory, ClusterFile.DEFAULT_DIRECTORY))
+                : Optional.empty();
     }
 }

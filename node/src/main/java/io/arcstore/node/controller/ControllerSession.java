@@ -46,6 +46,10 @@ final class ControllerSession {
     void onRequest(ControllerRequest request, Consumer<Response> responder) {
         switch (request) {
             case ControllerRequest.Report report -> responder.accept(acceptReport(report));
+            case ControllerRequest.CreateToken create ->
+                commitEdit(draft -> TokenEdits.createToken(draft, create.token()), responder);
+            case ControllerRequest.RevokeToken revoke ->
+                commitEdit(draft -> TokenEdits.revokeToken(draft, revoke.digest()), responder);
             case ControllerRequest.ChangeMembers change
             when change.isDryRun() -> previews.previewChange(change.change(), responder);
             case ControllerRequest.ChangeMembers change ->

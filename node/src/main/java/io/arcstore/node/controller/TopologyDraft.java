@@ -10,6 +10,7 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.access.AccessToken;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +32,7 @@ final class TopologyDraft {
     private List<String> removedNodeIds;
     private final Set<String> drainedNodeIds;
     private boolean isRebalancing;
+    private List<AccessToken> tokens;
     private long nextArcId;
 
     TopologyDraft(Topology base) {
@@ -41,6 +43,7 @@ final class TopologyDraft {
         removedNodeIds = cluster.removedNodeIds();
         drainedNodeIds = new LinkedHashSet<>(cluster.drainedNodeIds());
         isRebalancing = cluster.isRebalancing();
+        tokens = cluster.tokens();
     }
 
     /** Returns the topology without the edits. */
@@ -82,6 +85,10 @@ final class TopologyDraft {
     void setMembers(List<Member> newMembers) {
         isRebalancing |= !newMembers.equals(members);
         members = List.copyOf(newMembers);
+    }
+
+    void setTokens(List<AccessToken> newTokens) {
+        tokens = List.copyOf(newTokens);
     }
 
     void setRebalancing(boolean newIsRebalancing) {
@@ -208,7 +215,7 @@ final class TopologyDraft {
 
     private ClusterState createCluster(long updatedEpoch) {
         return new ClusterState(
-                updatedEpoch, settings, members, removedNodeIds, List.copyOf(drainedNodeIds), isRebalancing);
+                updatedEpoch, settings, members, removedNodeIds, List.copyOf(drainedNodeIds), isRebalancing, tokens);
     }
 
     private static List<String> joinDistinct(List<String> first, List<String> second) {

@@ -1,5 +1,6 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.Coordinate;
 import io.arcstore.model.Position;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -37,6 +38,9 @@ final class RandomValues {
     }
 
     private Object createPlainValue(Class<?> type) {
+        if (type == Coordinate.class) {
+            return Coordinate.parse("users/" + random.nextInt());
+        }
         if (type == long.class || type == Long.class) {
             return random.nextLong() >> random.nextInt(Long.SIZE);
         } else if (type == int.class || type == Integer.class) {

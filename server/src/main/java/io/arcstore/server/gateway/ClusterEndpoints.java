@@ -2,8 +2,10 @@ package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.access.Role;
 import io.arcstore.server.gateway.json.ArcFields;
 import io.arcstore.server.gateway.json.ResultFields;
+import io.arcstore.server.monitoring.ProcessMetrics;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,11 +16,12 @@ final class ClusterEndpoints {
 
     private ClusterEndpoints() {}
 
-    static List<Endpoint> createEndpoints() {
+    static List<Endpoint> createEndpoints(ProcessMetrics metrics) {
         return List.of(
                 Endpoint.of(HttpMethod.GET, "/v1/locate/" + Endpoint.COORDINATE, ClusterEndpoints::locateCoordinate),
                 Endpoint.of(HttpMethod.GET, "/v1/status", ClusterEndpoints::getStatus)
                         .withQueryNames("arcs"),
+                Endpoint.of(HttpMethod.GET, "/metrics", (client, _) -> getMetrics(client, metrics)),
                 Endpoint.ofPublic("/health", (_, _) -> CompletableFuture.completedFuture(createProbeReply())),
                 Endpoint.ofPublic("/ready", (client, _) -> checkReadiness(client)));
     }
@@ -38,6 +41,15 @@ final class ClusterEndpoints {
                                 ArcFields.addArcs(writer, status);
                             }
                         }));
+    }
+
+    private static CompletableFuture<Reply> getMetrics(ArcstoreClient client, ProcessMetrics metrics) {
+        if (client instanceof AuthorizedClient limited) {
+            limited.token().requireClusterWide(Role.READ);
+        }
+        return CompletableFuture.supplyAsync(
+                () -> Reply.ofBytes(ProcessMetrics.CONTENT_TYPE, metrics.renderText(List.of())),
+                Thread::startVirtualThread);
     }
 
     /** Omits the cause, which names addresses, because the caller is not authenticated. */

@@ -37,6 +37,10 @@ record Endpoint(
         return new Endpoint(method, path, isPublic, maxBodyBytes, List.of(names), handler);
     }
 
+    boolean isWrite() {
+        return !method.equals(HttpMethod.GET) && !path.equals("/v1/read");
+    }
+
     boolean matchesPath(String rawPath) {
         return path.endsWith(COORDINATE)
                 ? rawPath.regionMatches(0, path, 0, getCoordinateOffset())

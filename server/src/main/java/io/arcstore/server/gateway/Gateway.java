@@ -1,6 +1,8 @@
 package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.server.monitoring.ProcessMetrics;
+import io.arcstore.server.security.ServerTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -44,12 +46,14 @@ public final class Gateway implements AutoCloseable {
                 options.threadCount(), new DefaultThreadFactory("arcstore-gateway", true), EpollIoHandler.newFactory());
         workers = Executors.newFixedThreadPool(
                 options.threadCount(), new DefaultThreadFactory("arcstore-gateway-worker", true));
+        ProcessMetrics metrics = new ProcessMetrics(options.tls());
         context = new GatewayContext(
                 options,
-                createEndpoints(),
+                createEndpoints(metrics),
                 new BearerAuthenticator(client, token),
                 client,
                 workers,
+                metrics,
                 new AtomicLong(),
                 new AtomicInteger());
         ChannelFuture binding = new ServerBootstrap()
@@ -69,10 +73,10 @@ public final class Gateway implements AutoCloseable {
         }
     }
 
-    static List<Endpoint> createEndpoints() {
+    static List<Endpoint> createEndpoints(ProcessMetrics metrics) {
         return Stream.of(
                         DocumentEndpoints.createEndpoints(),
-                        ClusterEndpoints.createEndpoints(),
+                        ClusterEndpoints.createEndpoints(metrics),
                         StaticEndpoints.createEndpoints())
                 .flatMap(List::stream)
                 .toList();
@@ -80,7 +84,8 @@ public final class Gateway implements AutoCloseable {
 
     /** Returns the base URL, with the port that was bound. */
     public String getUrl() {
-        return "http://" + NetUtil.toSocketAddressString((InetSocketAddress) listener.localAddress());
+        return (context.options().tls() == null ? "http://" : "https://")
+                + NetUtil.toSocketAddressString((InetSocketAddress) listener.localAddress());
     }
 
     public void awaitTermination() {
@@ -108,6 +113,10 @@ public final class Gateway implements AutoCloseable {
 
         @Override
         protected void initChannel(Channel channel) {
+            ServerTls tls = context.options().tls();
+            if (tls != null) {
+                channel.pipeline().addLast(tls.acceptor().newHandler(channel.alloc()));
+            }
             channel.pipeline()
                     .addLast(
                             new IdleStateHandler(

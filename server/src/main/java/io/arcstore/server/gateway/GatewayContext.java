@@ -1,6 +1,7 @@
 package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.server.monitoring.ProcessMetrics;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,5 +21,6 @@ record GatewayContext(
         BearerAuthenticator authenticator,
         ArcstoreClient ownClient,
         Executor workers,
+        ProcessMetrics metrics,
         AtomicLong bufferedBytes,
         AtomicInteger activeRequestCount) {}

@@ -1,8 +1,10 @@
 package io.arcstore.server.gateway;
 
 import io.arcstore.model.Limits;
+import io.arcstore.server.security.ServerTls;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a gateway listens.
@@ -10,13 +12,23 @@ import java.time.Duration;
  * @param stallTimeout how long an incomplete request may send nothing before it is refused
  * @param maxBufferedBytes the size of buffered bodies above which requests are refused with OVERLOADED
  */
-public record GatewayOptions(InetSocketAddress address, int threadCount, Duration stallTimeout, long maxBufferedBytes) {
+public record GatewayOptions(
+        InetSocketAddress address,
+        int threadCount,
+        Duration stallTimeout,
+        long maxBufferedBytes,
+        @Nullable ServerTls tls) {
+    public GatewayOptions {
+        ServerTls.requireOffLoopback(address, tls);
+    }
+
     /** Returns the defaults. Parsing and forwarding a body needs about six times its size, hence a 16th of the heap. */
-    public static GatewayOptions of(InetSocketAddress address, int threadCount) {
+    public static GatewayOptions of(InetSocketAddress address, int threadCount, @Nullable ServerTls tls) {
         return new GatewayOptions(
                 address,
                 threadCount,
                 Duration.ofSeconds(10),
-                Math.max(2L * Limits.MAX_BATCH_BYTES, Runtime.getRuntime().maxMemory() / 16));
+                Math.max(2L * Limits.MAX_BATCH_BYTES, Runtime.getRuntime().maxMemory() / 16),
+                tls);
     }
 }

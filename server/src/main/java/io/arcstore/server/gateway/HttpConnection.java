@@ -223,10 +223,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         request.appendBody(content.content());
         if (content instanceof LastHttpContent) {
             sendReply(CompletableFuture.completedFuture(request)
-                    .thenComposeAsync(
-                            _ -> request.getEndpoint().handler().handleRequest(current.client(), request),
-                            selectExecutor(request.getBodyLength())));
+                    .thenComposeAsync(_ -> handleRequest(current), selectExecutor(request.getBodyLength())));
         }
+    }
+
+    private CompletableFuture<Reply> handleRequest(Upload complete) {
+        long startNanos = System.nanoTime();
+        Endpoint endpoint = complete.request().getEndpoint();
+        return endpoint.handler()
+                .handleRequest(complete.client(), complete.request())
+                .whenComplete((_, _) -> {
+                    if (!endpoint.isPublic()) {
+                        gateway.metrics().recordDuration(endpoint.isWrite(), startNanos);
+                    }
+                });
     }
 
     private void refuseTruncatedBody(Upload truncated, String cause) {
@@ -252,6 +262,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void writeResponse(FullHttpResponse response) {
+        if (response.status().code() >= HttpResponseStatus.BAD_REQUEST.code()) {
+            gateway.metrics().countError(response.status().codeAsText().toString());
+        }
         boolean isLast = !keepsAlive || !channel.parent().isOpen();
         if (isLast || !protocolVersion.isKeepAliveDefault()) {
             response.headers().set("Connection", isLast ? "close" : "keep-alive");

@@ -1,5 +1,6 @@
 package io.arcstore.server.net;
 
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -7,7 +8,9 @@ import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.protocol.wire.ResponseFrame;
+import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.net.RequestBudget.Reservation;
+import io.arcstore.server.security.ClientAuthorizer;
 import io.netty.buffer.ByteBuf;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,6 +35,7 @@ final class ClientSession implements Session {
 
     private final Connection connection;
     private final Shared shared;
+    private final ClientAuthorizer authorizer;
     private @Nullable Reservation largeFrameReservation;
 
     /** What all client sessions of a node have in common. */
@@ -39,9 +43,11 @@ final class ClientSession implements Session {
             NodeLoop loop,
             RequestBudget requestBudget,
             ByteBudget outputBudget,
+            ProcessMetrics metrics,
             BiConsumer<Request, Consumer<Response>> requestHandler) {}
 
-    ClientSession(Connection connection, Shared shared) {
+    ClientSession(Connection connection, Shared shared, ClientAuthorizer authorizer) {
+        this.authorizer = authorizer;
         this.connection = connection;
         this.shared = shared;
     }
@@ -72,14 +78,28 @@ final class ClientSession implements Session {
             reservation.release();
             throw e;
         }
-        long callId = frame.callId();
-        shared.loop()
-                .runGuarded(() -> shared.requestHandler().accept(frame.request(), response -> {
-                    reservation.release();
-                    sendResponse(
-                            callId,
-                            isDroppable(response) && hasUnsentBytes(MAX_UNSENT_BYTES) ? TOO_MUCH_OUTPUT : response);
-                }));
+        shared.loop().runGuarded(() -> handleRequest(frame.callId(), frame.request(), reservation));
+    }
+
+    private void handleRequest(long callId, Request request, Reservation reservation) {
+        try {
+            authorizer.checkRequest(request);
+        } catch (ArcstoreException refusal) {
+            reservation.release();
+            sendResponse(callId, Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage())));
+            return;
+        }
+        long startNanos = System.nanoTime();
+        boolean isWrite = request instanceof Request.Write;
+        boolean isTimed = isWrite || request instanceof Request.Read;
+        shared.requestHandler().accept(request, response -> {
+            reservation.release();
+            if (isTimed) {
+                shared.metrics().recordDuration(isWrite, startNanos);
+            }
+            boolean isDropped = isDroppable(response) && hasUnsentBytes(MAX_UNSENT_BYTES);
+            sendResponse(callId, isDropped ? TOO_MUCH_OUTPUT : authorizer.filterResponse(response));
+        });
     }
 
     @Override
@@ -115,6 +135,9 @@ final class ClientSession implements Session {
     }
 
     private void sendResponse(long callId, Response response) {
+        if (response instanceof Response.Refusal refusal) {
+            shared.metrics().countError(refusal.code().name());
+        }
         connection.send(output -> Frames.writeFrame(Frames.RESPONSE, new ResponseFrame(callId, response), output));
     }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,7 +204,10 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException) {
+        if (cause.getCause() instanceof SSLException failure) {
+            closeWithWarning("TLS failed: " + failure.getMessage()
+                    + "; check the authority, the host and the expiry of both certificates");
+        } else if (cause instanceof IOException) {
             close();
         } else {
             closeWithWarning(cause.toString());

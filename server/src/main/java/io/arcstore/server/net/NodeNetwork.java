@@ -1,6 +1,8 @@
 package io.arcstore.server.net;
 
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.node.port.Transport;
 import io.arcstore.protocol.Request;
@@ -9,13 +11,19 @@ import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.MalformedMessageException;
+import io.arcstore.server.monitoring.NodeHttpHandler;
+import io.arcstore.server.monitoring.ProcessMetrics;
+import io.arcstore.server.security.ClientAuthorizer;
+import io.arcstore.server.security.NodeCredentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,6 +32,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets of a node: one port for clients and peers, and the connections that the node opens. */
@@ -33,26 +42,27 @@ public final class NodeNetwork {
     private static final long MIN_BUDGET_BYTES = 32 << 20;
 
     private final NodeLoop loop;
-    private final Authenticator authenticator;
+    private final Member self;
+    private final NodeCredentials credentials;
+    private final Supplier<ChannelHandler> httpHandlerFactory;
     private final ConnectionSet connections;
     private final PeerTransport transport;
     private final ClientSession.Shared clients;
     private @Nullable NodeEndpoint node;
 
-    /** {@code budgetBytes} bounds each of: unanswered requests, unsent responses and unsent peer frames. */
+    /** A 16th of the heap bounds each of: unanswered requests, unsent responses and unsent peer frames. */
     public NodeNetwork(
-            String nodeId,
-            NodeLoop loop,
-            Authenticator authenticator,
-            long budgetBytes,
-            BiConsumer<Request, Consumer<Response>> requestHandler) {
-        long limitBytes = Math.max(budgetBytes, MIN_BUDGET_BYTES);
+            NodeConfiguration configuration, NodeLoop loop, BiConsumer<Request, Consumer<Response>> requestHandler) {
+        long limitBytes = Math.max(configuration.heapBytes() / 16, MIN_BUDGET_BYTES);
         this.loop = loop;
-        this.authenticator = authenticator;
+        self = configuration.member();
+        credentials = configuration.credentials();
         connections = new ConnectionSet(loop);
-        transport = new PeerTransport(nodeId, connections, authenticator, new ByteBudget(limitBytes), this::getNode);
+        transport = new PeerTransport(self, connections, credentials, new ByteBudget(limitBytes), this::getNode);
+        ProcessMetrics metrics = new ProcessMetrics(credentials.tls());
+        httpHandlerFactory = () -> new NodeHttpHandler(getNode(), credentials, metrics, configuration.dataDirectory());
         clients = new ClientSession.Shared(
-                loop, new RequestBudget(limitBytes), new ByteBudget(limitBytes), requestHandler);
+                loop, new RequestBudget(limitBytes), new ByteBudget(limitBytes), metrics, requestHandler);
     }
 
     public Transport getTransport() {
@@ -83,7 +93,10 @@ public final class NodeNetwork {
                             connections.logWarning("too many connections; refused " + channel.remoteAddress());
                             var _ = channel.close();
                         } else {
-                            channel.pipeline().addLast(new HelloSession(channel).connection);
+                            channel.pipeline()
+                                    .addLast(
+                                            new ProtocolDetector(credentials.tls(), httpHandlerFactory),
+                                            new HelloSession(channel).connection);
                         }
                     }
                 })
@@ -124,30 +137,49 @@ public final class NodeNetwork {
 
         @Override
         public void onFrame(ByteBuf body) {
-            Hello hello;
             try {
-                hello = Frames.readHello(body);
-            } catch (MalformedMessageException e) {
-                sendReply(new HelloReply.Refused(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage())));
-                return;
+                acceptHello(Frames.readHello(body));
+                sendReply(new HelloReply.Accepted(self.id()));
+            } catch (MalformedMessageException failure) {
+                refuseHello(ErrorCode.INVALID_REQUEST, String.valueOf(failure.getMessage()));
+            } catch (ArcstoreException refusal) {
+                refuseHello(refusal.getCode(), String.valueOf(refusal.getMessage()));
             }
-            HelloReply reply = authenticator.authenticate(hello);
-            sendReply(reply);
-            if (reply instanceof HelloReply.Accepted) {
-                switch (hello) {
-                    case Hello.Client _ ->
-                        connection.establish(new ClientSession(connection, clients), clients.outputBudget());
-                    case Hello.Peer peer -> transport.acceptInbound(peer, connection, channel);
+        }
+
+        private void acceptHello(Hello hello) {
+            if (credentials.tls() != null && channel.pipeline().get(SslHandler.class) == null) {
+                throw new ArcstoreException(
+                        ErrorCode.UNAUTHENTICATED,
+                        "this node requires TLS; pass --ca-file to a client, or --tls-directory to a node");
+            }
+            switch (hello) {
+                case Hello.Client client -> {
+                    ClientAuthorizer authorizer =
+                            new ClientAuthorizer(client.token(), credentials.rootToken(), getNode()::getTopology);
+                    connection.establish(new ClientSession(connection, clients, authorizer), clients.outputBudget());
+                }
+                case Hello.Peer peer -> {
+                    credentials.authenticatePeer(peer.token(), channel);
+                    if (!peer.targetNodeId().equals(self.id())) {
+                        throw new ArcstoreException(
+                                ErrorCode.INVALID_REQUEST,
+                                "the node at " + self.address() + " is " + self.id() + ", not " + peer.targetNodeId());
+                    }
+                    transport.acceptInbound(peer, connection, channel);
                 }
             }
         }
 
+        private void refuseHello(ErrorCode code, String message) {
+            clients.metrics().countError(code.name());
+            sendReply(new HelloReply.Refused(code, message));
+            connection.logWarning("refused: " + message);
+            connection.finishOutput();
+        }
+
         private void sendReply(HelloReply reply) {
             connection.send(output -> Frames.writeFrame(Frames.HELLO_REPLY, reply, output));
-            if (reply instanceof HelloReply.Refused refused) {
-                connection.logWarning("refused: " + refused.message());
-                connection.finishOutput();
-            }
         }
     }
 }

@@ -1,14 +1,18 @@
 package io.arcstore.server.net;
 
 import io.arcstore.client.Addresses;
+import io.arcstore.model.Member;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.node.port.Transport;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
+import io.arcstore.server.security.NodeCredentials;
+import io.arcstore.server.security.ServerTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -32,7 +36,8 @@ final class PeerTransport implements Transport {
     private final String nodeId;
     private final NodeLoop loop;
     private final ConnectionSet connections;
-    private final Authenticator authenticator;
+    private final String ownAddress;
+    private final NodeCredentials credentials;
     private final ByteBudget outputBudget;
     private final Supplier<NodeEndpoint> node;
     private final Map<String, String> memberAddresses = new HashMap<>();
@@ -41,15 +46,16 @@ final class PeerTransport implements Transport {
     private final Map<String, PeerLink> bulkLinks = new HashMap<>();
 
     PeerTransport(
-            String nodeId,
+            Member self,
             ConnectionSet connections,
-            Authenticator authenticator,
+            NodeCredentials credentials,
             ByteBudget outputBudget,
             Supplier<NodeEndpoint> node) {
-        this.nodeId = nodeId;
+        this.nodeId = self.id();
+        this.ownAddress = self.address();
         this.loop = connections.getLoop();
         this.connections = connections;
-        this.authenticator = authenticator;
+        this.credentials = credentials;
         this.outputBudget = outputBudget;
         this.node = node;
     }
@@ -96,7 +102,8 @@ final class PeerTransport implements Transport {
             return null;
         }
         Connection connection = new Connection(connections, outputBudget, session);
-        connection.send(output -> Frames.writeHello(authenticator.createPeerHello(peerId, isBulk), output));
+        connection.send(output ->
+                Frames.writeHello(new Hello.Peer(credentials.rootToken(), nodeId, ownAddress, peerId, isBulk), output));
         // Resolving a host name blocks.
         var _ = CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(address), Thread::startVirtualThread)
                 .whenCompleteAsync(
@@ -129,13 +136,28 @@ final class PeerTransport implements Transport {
     }
 
     private void connect(Connection connection, InetSocketAddress address) {
+        ServerTls tls = credentials.tls();
+        if (tls == null && !address.getAddress().isLoopbackAddress()) {
+            connection.closeWithWarning("peer " + address + " is off loopback; restart this node with --tls-directory");
+            return;
+        }
         var _ = new Bootstrap()
                 .group(loop.getEventLoop())
                 .channel(EpollSocketChannel.class)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS)
-                .handler(connection)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline()
+                                    .addLast(tls.dialer()
+                                            .newHandler(channel.alloc(), address.getHostString(), address.getPort()));
+                        }
+                        channel.pipeline().addLast(connection);
+                    }
+                })
                 .connect(address)
                 .addListener(result -> {
                     if (!result.isSuccess()) {

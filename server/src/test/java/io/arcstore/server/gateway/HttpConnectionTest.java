@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.server.monitoring.ProcessMetrics;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,7 +31,7 @@ class HttpConnectionTest {
 
     @Test
     void everyApiRouteRefusesAMissingOrWrongToken() throws Exception {
-        List<Endpoint> endpoints = Gateway.createEndpoints().stream()
+        List<Endpoint> endpoints = Gateway.createEndpoints(new ProcessMetrics(null)).stream()
                 .filter(endpoint -> endpoint.path().startsWith("/v1/"))
                 .toList();
         assertThat(endpoints).isNotEmpty();
@@ -136,7 +137,7 @@ class HttpConnectionTest {
         InetSocketAddress address = new InetSocketAddress(
                 InetAddress.getLoopbackAddress(),
                 URI.create(fixture.gateway.getUrl()).getPort());
-        assertThatThrownBy(() -> new Gateway(GatewayOptions.of(address, 1), null, "token"))
+        assertThatThrownBy(() -> new Gateway(GatewayOptions.of(address, 1, null), null, "token"))
                 .hasMessageContainingAll("cannot listen on", ":" + address.getPort());
     }
 

@@ -6,6 +6,7 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.server.monitoring.ProcessMetrics;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ class OpenApiTest {
                                 + operation.has("security") + operation.has("requestBody"));
                     }
                 }));
-        assertThat(Gateway.createEndpoints())
+        assertThat(Gateway.createEndpoints(new ProcessMetrics(null)))
                 .map(endpoint -> endpoint.method() + " " + endpoint.path() + endpoint.queryNames() + endpoint.isPublic()
                         + (endpoint.maxBodyBytes() > 0))
                 .containsExactlyInAnyOrderElementsOf(described);
@@ -59,7 +60,7 @@ class OpenApiTest {
 
     @Test
     void exampleRequestsGetTheDescribedResponses() throws Exception {
-        for (Endpoint endpoint : Gateway.createEndpoints()) {
+        for (Endpoint endpoint : Gateway.createEndpoints(new ProcessMetrics(null))) {
             assertThat(sendExample(endpoint).statusCode()).as(endpoint.path()).isEqualTo(200);
         }
     }
@@ -83,7 +84,7 @@ class OpenApiTest {
     })
     void errorsHaveTheDescribedStatusAndBody(ErrorCode code, int status) throws Exception {
         fixture.completion = CompletableFuture.failedFuture(new ArcstoreException(code, "cause"));
-        for (Endpoint endpoint : Gateway.createEndpoints()) {
+        for (Endpoint endpoint : Gateway.createEndpoints(new ProcessMetrics(null))) {
             if (endpoint.method().equals(HttpMethod.PATCH) || endpoint.path().equals("/v1/batch")) {
                 HttpResponse<String> response = sendExample(endpoint);
                 assertThat(response.statusCode()).isEqualTo(status);

@@ -1,6 +1,8 @@
-package io.arcstore.server;
+package io.arcstore.server.net;
 
 import io.arcstore.model.Member;
+import io.arcstore.server.security.NodeCredentials;
+import io.arcstore.server.security.ServerTls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,11 +19,9 @@ public record NodeConfiguration(
         InetSocketAddress listenAddress,
         Path dataDirectory,
         List<String> seeds,
-        String token,
+        NodeCredentials credentials,
         long heapBytes) {
-    /** Omits the token. */
-    @Override
-    public String toString() {
-        return "NodeConfiguration[" + member + " in " + dataDirectory + "]";
+    public NodeConfiguration {
+        ServerTls.requireOffLoopback(listenAddress, credentials.tls());
     }
 }

@@ -1,0 +1,167 @@
+package io.arcstore.cli.admin;
+
+import io.arcstore.cli.OutputOptions;
+import io.arcstore.cli.Table;
+import io.arcstore.cli.cluster.Polling;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.NodeReport;
+import io.arcstore.client.options.ClusterOptions;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.access.AccessToken;
+import io.arcstore.model.access.Role;
+import io.arcstore.model.access.TokenText;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code arcstore token}. */
+@Command(
+        name = "token",
+        description = "Create, list and revoke access tokens.",
+        synopsisSubcommandLabel = "COMMAND",
+        mixinStandardHelpOptions = true,
+        subcommands = {TokenCommand.CreateToken.class, TokenCommand.ListTokens.class, TokenCommand.RevokeToken.class})
+public final class TokenCommand {
+    /** What the three commands share. */
+    abstract static class Subcommand implements Callable<Integer> {
+        private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(5);
+
+        @Mixin
+        final OutputOptions output = new OutputOptions();
+
+        @Mixin
+        final ClusterOptions cluster = new ClusterOptions();
+
+        abstract void runCommand(ArcstoreClient client) throws IOException;
+
+        @Override
+        public Integer call() throws IOException {
+            try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
+                runCommand(client);
+            }
+            return ExitCode.OK;
+        }
+
+        static List<AccessToken> fetchTokens(ArcstoreClient client) {
+            return ControllerCalls.fetchLatestTopology(client).getCluster().tokens().stream()
+                    .filter(token -> !token.isRevoked())
+                    .toList();
+        }
+
+        /** Waits until the reachable nodes have {@code epoch}, and returns the nodes that have not confirmed it. */
+        static List<String> awaitEpoch(ArcstoreClient client, long epoch) {
+            List<NodeReport> pending = new ArrayList<>();
+            Polling.waitUntil(PROPAGATION_TIMEOUT, () -> {
+                pending.clear();
+                client.getStatus().nodes().stream()
+                        .filter(node -> node.getEpoch() < epoch)
+                        .forEach(pending::add);
+                return pending.stream().noneMatch(NodeReport::isReachable);
+            });
+            return pending.stream().map(node -> node.member().id()).toList();
+        }
+    }
+
+    @Command(name = "create", description = "Create a token and print it. The cluster keeps only its digest.")
+    static final class CreateToken extends Subcommand {
+        @Parameters(paramLabel = "NAME", description = "The name under which the token is listed and revoked.")
+        private String name = "";
+
+        @Option(
+                names = "--role",
+                required = true,
+                paramLabel = "ROLE",
+                description = "read, write or admin; each includes those before it.")
+        private Role role = Role.READ;
+
+        @Option(
+                names = "--prefix",
+                paramLabel = "COORDINATE",
+                description = "Limit the token to this subtree. May be repeated.")
+        private List<String> prefixes = new ArrayList<>();
+
+        @Override
+        void runCommand(ArcstoreClient client) {
+            String secret = TokenText.generateSecret();
+            AccessToken token = new AccessToken(
+                    name,
+                    TokenText.computeDigest(secret),
+                    role,
+                    prefixes.stream().map(Coordinate::parse).toList(),
+                    false);
+            long epoch = ControllerCalls.call(
+                            client, new ControllerRequest.CreateToken(token), ControllerResponse.Committed.class)
+                    .epoch();
+            awaitEpoch(client, epoch);
+            String text = TokenText.formatToken(epoch, secret);
+            output.printResult(json -> json.addString("name", name).addString("token", text), () -> text);
+        }
+    }
+
+    @Command(name = "list", description = "List the tokens that are in force, except the root token.")
+    static final class ListTokens extends Subcommand {
+        @Override
+        void runCommand(ArcstoreClient client) {
+            List<AccessToken> tokens = fetchTokens(client);
+            Table table = new Table("NAME", "ROLE", "PREFIXES");
+            tokens.forEach(token -> table.addRow(
+                    token.name(), token.role().getName(), token.prefixes().isEmpty() ? "all" : token.prefixes()));
+            output.printResult(
+                    json -> json.addObjects(
+                            "tokens",
+                            tokens,
+                            token -> json.addString("name", token.name())
+                                    .addString("role", token.role().getName())
+                                    .addStrings(
+                                            "prefixes",
+                                            token.prefixes().stream()
+                                                    .map(Coordinate::toString)
+                                                    .toList())),
+                    table::toString);
+        }
+    }
+
+    @Command(name = "revoke", description = "Revoke a token, also on the connections that are open.")
+    static final class RevokeToken extends Subcommand {
+        @Parameters(paramLabel = "NAME", description = "The name of the token.")
+        private String name = "";
+
+        @Override
+        void runCommand(ArcstoreClient client) throws IOException {
+            AccessToken token = fetchTokens(client).stream()
+                    .filter(other -> other.name().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> new ArcstoreException(
+                            ErrorCode.NOT_FOUND, "no token that 'arcstore token list' shows is named '" + name + "'"));
+            if (token.digest()
+                    .equals(TokenText.computeDigest(cluster.toClientOptions().token()))) {
+                throw new ArcstoreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "token '" + name + "' cannot confirm its own revocation; use another admin token");
+            }
+            long epoch = ControllerCalls.call(
+                            client,
+                            new ControllerRequest.RevokeToken(token.digest()),
+                            ControllerResponse.Committed.class)
+                    .epoch();
+            List<String> pending = awaitEpoch(client, epoch);
+            output.printResult(
+                    json -> json.addLong("epoch", epoch).addStrings("unconfirmed_nodes", pending),
+                    () -> "Token '" + name + "' is revoked from epoch " + epoch + "."
+                            + (pending.isEmpty()
+                                    ? ""
+                                    : " These nodes have not confirmed that epoch: " + String.join(", ", pending)));
+        }
+    }
+}

@@ -1,0 +1,380 @@
+package io.arcstore.cli.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arcstore.cli.CommandResult;
+import io.arcstore.cli.PortRange;
+import io.arcstore.cli.TestCluster;
+import io.arcstore.client.Addresses;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.client.ClientTls;
+import io.arcstore.client.options.ClusterFile;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.access.AccessToken;
+import io.arcstore.model.access.Role;
+import io.arcstore.model.access.TokenText;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SurveyRequest;
+import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.Hello;
+import io.arcstore.protocol.wire.HelloReply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Tries every native request and every HTTP route with every kind of insufficient credentials, on a cluster with TLS. */
+class SecurityIT {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Set<String> READ_REQUESTS =
+            Set.of("Read", "GetTopology", "GetNodeStatus", "ConfirmTopology", "RankRoots");
+    private static final Map<String, String> BODIES = Map.of(
+            "/v1/read",
+            "{\"coordinate\":\"users/1\"}",
+            "/v1/batch",
+            "{\"operations\":[{\"op\":\"delete\",\"coordinate\":\"users/1\"}]}");
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cluster;
+    private static ClusterFile file;
+    private static Path certificates;
+    private static String readToken;
+    private static String writeToken;
+    private static String prefixToken;
+
+    private record Route(String method, String path) {}
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start(directory.resolve("cluster"), 3, "--tls");
+        file = cluster.getFile();
+        certificates = cluster.getDirectory().resolve("certificates");
+        readToken = createToken("reader", "--role=read");
+        writeToken = createToken("writer", "--role=write");
+        prefixToken =
+                createToken("tenant", "--role=write", "--prefix=users/12", "--prefix=user", "--prefix=users/1/cart");
+        CommandResult.run(
+                        Map.of(), List.of("certificates", "create", "--output=" + certificates, "--gateways=127.0.0.1"))
+                .requireSuccess();
+        CertificateAuthority.openOrCreate(directory.resolve("foreign"), "foreign")
+                .issueForNode("127.0.0.1", Duration.ofDays(1));
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void everyNativeRequestIsRefusedWithoutAValidTokenOrWithoutTls() {
+        for (ClientOptions options : List.of(
+                getOptions(""),
+                getOptions(file.token() + "0"),
+                getOptions(TokenText.formatToken(1, TokenText.generateSecret())),
+                getOptions(file.token()).withCaFile(null))) {
+            assertThat(findUnrefusedRequests(options, ErrorCode.UNAUTHENTICATED, _ -> true))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void everyNativeRequestBeyondTheRoleOrThePrefixesIsRefused() {
+        assertThat(findUnrefusedRequests(getOptions(readToken), ErrorCode.FORBIDDEN, _ -> true))
+                .isEqualTo(READ_REQUESTS);
+        assertThat(findUnrefusedRequests(getOptions(writeToken), ErrorCode.FORBIDDEN, _ -> true))
+                .containsAll(READ_REQUESTS)
+                .contains("Write")
+                .hasSize(READ_REQUESTS.size() + 1);
+        assertThat(findUnrefusedRequests(getOptions(prefixToken), ErrorCode.FORBIDDEN, _ -> true))
+                .containsExactly("GetTopology");
+    }
+
+    @Test
+    void peerRequestsAreRefusedEvenFromTheRootToken() {
+        assertThat(findUnrefusedRequests(
+                        getOptions(file.token()),
+                        ErrorCode.FORBIDDEN,
+                        request -> request instanceof PieceRequest
+                                || request instanceof SurveyRequest
+                                || request instanceof ControllerRequest.Report
+                                || request instanceof Request.GetNodeStatus))
+                .containsExactly("GetNodeStatus");
+    }
+
+    @Test
+    void everyRouteIsRefusedWithoutTheTokenRoleOrPrefix() {
+        assertThat(listRoutes(true))
+                .map(Route::path)
+                .allMatch(path -> path.matches("/(health|ready|openapi\\.json|dashboard\\.(js|css))?"));
+        assertThat(listRoutes(false)).hasSizeGreaterThanOrEqualTo(9).allSatisfy(route -> {
+            boolean isRead = route.method().equals("GET") || route.path().equals("/v1/read");
+            assertThat(getStatusCode(route, "")).isEqualTo(401);
+            assertThat(getStatusCode(route, TokenText.formatToken(1, TokenText.generateSecret())))
+                    .isEqualTo(401);
+            assertThat(getStatusCode(route, prefixToken)).isEqualTo(403);
+            assertThat(getStatusCode(route, readToken)).isIn(isRead ? List.of(200, 404) : List.of(403));
+            assertThat(getStatusCode(route, writeToken)).isIn(200, 404);
+        });
+    }
+
+    @Test
+    void prefixesMatchWholeSegments() {
+        try (ArcstoreClient client = ArcstoreClient.connect(getOptions(prefixToken))) {
+            for (String coordinate : List.of("users/12", "users/12/orders/1", "user/7/profile", "users/1/cart/3")) {
+                client.put(coordinate, new byte[] {'1'});
+                assertThat(client.get(coordinate)).isPresent();
+                assertThat(getStatusCode(new Route("GET", "/v1/documents/" + coordinate), prefixToken))
+                        .isEqualTo(200);
+            }
+            for (String coordinate : List.of("users/123", "users/012", "users/1", "users/1/carts", "users/7/profile")) {
+                assertThatThrownBy(() -> client.readSubtree(coordinate, 10, null))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+                assertThatThrownBy(() -> client.deleteSubtree(coordinate))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+                assertThat(getStatusCode(new Route("GET", "/v1/documents/" + coordinate), prefixToken))
+                        .isEqualTo(403);
+            }
+            assertThatThrownBy(() -> client.export(null, _ -> {}))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+            assertThatThrownBy(client::getStatus).hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+            assertThat(client.fetchTopology().getCluster().tokens()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRevocationReachesOpenConnectionsAndSurvivesADuplicateCreation() throws IOException {
+        String token = createToken("temporary", "--role=admin");
+        Route status = new Route("GET", "/v1/status");
+        try (ArcstoreClient client = ArcstoreClient.connect(getOptions(token));
+                ArcstoreClient root = cluster.connect()) {
+            client.put("users/2", new byte[] {'1'});
+            assertThat(getStatusCode(status, token)).isEqualTo(200);
+
+            cluster.run("token", "revoke", "temporary").requireSuccess();
+            root.callController(
+                            new ControllerRequest.CreateToken(new AccessToken(
+                                    "temporary", TokenText.computeDigest(token), Role.ADMIN, List.of(), false)),
+                            TIMEOUT)
+                    .requireType(ControllerResponse.Committed.class);
+
+            assertThatThrownBy(() -> client.get("users/2"))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+            TestCluster.waitUntil("the gateway refuses the token", () -> getStatusCode(status, token) == 401);
+            assertThat(cluster.run("token", "list").requireSuccess())
+                    .contains("tenant")
+                    .doesNotContain("temporary");
+            assertThat(cluster.readLog("n1") + cluster.readLog("gateway")).doesNotContain(token, file.token());
+        }
+    }
+
+    @Test
+    void aClientSendsNothingToANodeOfAnotherAuthorityOrHost() {
+        assertThat(findUnrefusedRequests(
+                        getOptions(file.token()).withCaFile(directory.resolve("foreign/ca.crt")),
+                        ErrorCode.UNAVAILABLE,
+                        _ -> true))
+                .isEmpty();
+        try (ArcstoreClient client = ArcstoreClient.open(getOptions(file.token()))) {
+            assertThat(client.callNode(
+                            file.seeds().getFirst().replace("127.0.0.1", "localhost"),
+                            new Request.GetTopology(0),
+                            TIMEOUT))
+                    .isInstanceOfSatisfying(
+                            Response.Refusal.class,
+                            refusal -> assertThat(refusal.message()).contains("matching localhost"));
+        }
+    }
+
+    @Test
+    void aPeerNeedsANodeCertificateAndTheRootToken() throws Exception {
+        Path node = certificates.resolve("nodes/127.0.0.1");
+        assertThat(isPeerAccepted(node, file.token())).isTrue();
+        assertThat(isPeerAccepted(node, writeToken)).isFalse();
+        assertThat(isPeerAccepted(null, file.token())).isFalse();
+        assertThat(isPeerAccepted(certificates.resolve("gateways/127.0.0.1"), file.token()))
+                .isFalse();
+        assertThat(isPeerAccepted(directory.resolve("foreign/nodes/127.0.0.1"), file.token()))
+                .isFalse();
+    }
+
+    @Test
+    void nothingListensOffLoopbackWithoutTls() {
+        CommandResult.run(
+                        Map.of("ARCSTORE_TOKEN", file.token()),
+                        List.of(
+                                "node",
+                                "run",
+                                "--id=x",
+                                "--data-directory=" + directory.resolve("x"),
+                                "--listen=0.0.0.0:" + URI.create(file.gateway()).getPort()))
+                .requireFailure(1, "TLS is required");
+        cluster.run(
+                        "gateway",
+                        "run",
+                        "--host=0.0.0.0",
+                        "--port=" + URI.create(file.gateway()).getPort())
+                .requireFailure(1, "TLS is required");
+    }
+
+    @Test
+    void aGatewayServesHttpsAndMetricsNeedAToken() throws Exception {
+        try (PortRange ports = PortRange.reserve();
+                HttpClient https =
+                        HttpClient.newBuilder().sslContext(createContext(null)).build()) {
+            String node = "https://" + file.seeds().getFirst();
+            Route metrics = new Route("GET", "/metrics");
+            assertThat(sendRequest(https, node, metrics, "").statusCode()).isEqualTo(401);
+            assertThat(sendRequest(https, node, metrics, prefixToken).statusCode())
+                    .isEqualTo(403);
+            assertThat(sendRequest(HTTP, node.replace("https", "http"), metrics, readToken)
+                            .statusCode())
+                    .isEqualTo(403);
+            assertThat(sendRequest(https, node, metrics, readToken).body())
+                    .contains("arcstore_reads_total ", "arcstore_certificate_expiry_timestamp_seconds ");
+
+            Process gateway = CommandResult.createBuilder(
+                            Map.of("ARCSTORE_TOKEN", writeToken, "ARCSTORE_CA_FILE", certificates + "/ca.crt"),
+                            List.of(
+                                    "gateway",
+                                    "run",
+                                    "--port=" + ports.getPort(0),
+                                    "--seeds=" + file.seeds().getFirst(),
+                                    "--tls-directory=" + certificates.resolve("gateways/127.0.0.1")))
+                    .start();
+            try {
+                assertThat(gateway.errorReader().readLine()).contains("https://");
+                String url = "https://" + ports.getAddress(0);
+                assertThat(sendRequest(https, url, new Route("GET", "/v1/status"), readToken)
+                                .statusCode())
+                        .isEqualTo(200);
+                assertThat(sendRequest(https, url, metrics, readToken).body())
+                        .contains("arcstore_request_duration_seconds_count{operation=\"read\"} 1");
+            } finally {
+                gateway.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static String createToken(String... arguments) {
+        return cluster.run(Stream.concat(Stream.of("token", "create"), Stream.of(arguments))
+                        .toArray(String[]::new))
+                .requireSuccess()
+                .strip();
+    }
+
+    private static ClientOptions getOptions(String token) {
+        return file.toClientOptions(cluster.getDirectory(), token)
+                .withReadTimeout(TIMEOUT)
+                .withWriteTimeout(TIMEOUT);
+    }
+
+    /** Sends each selected type of request, and returns the names of those that were not refused with {@code code}. */
+    private static Set<String> findUnrefusedRequests(
+            ClientOptions options, ErrorCode code, Predicate<Request> isSelected) {
+        try (ArcstoreClient client = ArcstoreClient.open(options)) {
+            return SampleRequests.createAll().stream()
+                    .filter(isSelected)
+                    .filter(request -> !(client.callNode(file.seeds().getFirst(), request, TIMEOUT)
+                                    instanceof Response.Refusal refusal
+                            && refusal.code() == code))
+                    .map(request -> request.getClass().getSimpleName())
+                    .collect(Collectors.toSet());
+        }
+    }
+
+    /** Reads the routes from the OpenAPI description, which another test compares with the gateway. */
+    private static List<Route> listRoutes(boolean isPublic) {
+        JsonNode description = JsonMapper.shared()
+                .readTree(sendRequest(HTTP, file.gateway(), new Route("GET", "/openapi.json"), "")
+                        .body());
+        List<Route> routes = new ArrayList<>();
+        description
+                .get("paths")
+                .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
+                    if (operation.has("responses") && operation.has("security") == isPublic) {
+                        routes.add(new Route(method.toUpperCase(Locale.ROOT), path.replace("{coordinate}", "users/1")));
+                    }
+                }));
+        return routes;
+    }
+
+    private static int getStatusCode(Route route, String token) {
+        return sendRequest(HTTP, file.gateway(), route, token).statusCode();
+    }
+
+    private static HttpResponse<String> sendRequest(HttpClient http, String baseUrl, Route route, String token) {
+        String body = route.method().startsWith("P") ? BODIES.getOrDefault(route.path(), "{}") : "";
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + route.path()))
+                .timeout(TIMEOUT)
+                .method(route.method(), HttpRequest.BodyPublishers.ofString(body));
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .join();
+    }
+
+    private static boolean isPeerAccepted(@Nullable Path identity, String token) throws IOException {
+        InetSocketAddress address = Addresses.resolveAddress(file.seeds().getFirst());
+        try (Socket socket =
+                createContext(identity).getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+            ByteBuf hello = Unpooled.buffer();
+            Frames.writeHello(new Hello.Peer(token, "test", file.seeds().getLast(), "n1", true), hello);
+            hello.readBytes(socket.getOutputStream(), hello.readableBytes());
+            DataInputStream input = new DataInputStream(socket.getInputStream());
+            return Frames.HELLO_REPLY.decode(input.readNBytes(input.readInt())) instanceof HelloReply.Accepted;
+        } catch (SSLException | SocketException _) {
+            return false;
+        }
+    }
+
+    private static SSLContext createContext(@Nullable Path identity) throws SSLException {
+        SslContextBuilder builder =
+                ClientTls.createBuilder(certificates.resolve("ca.crt")).sslProvider(SslProvider.JDK);
+        if (identity != null) {
+            builder.keyManager(
+                    identity.resolve("tls.crt").toFile(),
+                    identity.resolve("tls.key").toFile());
+        }
+        return ((JdkSslContext) builder.build()).context();
+    }
+}

@@ -1,0 +1,92 @@
+package io.arcstore.server.gateway;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.Location;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Topology;
+import io.arcstore.model.access.AccessToken;
+import io.arcstore.model.access.Role;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.routing.CapturedArc;
+import io.arcstore.routing.ExportPage;
+import io.arcstore.routing.Operation;
+import io.arcstore.routing.Page;
+import io.arcstore.routing.Subring;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The client of the gateway, limited to what one token permits. A method throws FORBIDDEN before it sends anything. */
+record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements ArcstoreClient {
+    @Override
+    public CompletableFuture<Page> readAsync(String coordinate, List<Subring> subrings) {
+        if (!token.prefixes().isEmpty()) {
+            Coordinate parent = Coordinate.parse(coordinate);
+            (subrings.isEmpty() ? List.of(Subring.ofSubtree("")) : subrings)
+                    .forEach(subring -> token.requireSubtree(parent.resolve(subring.path())));
+        }
+        return delegate.readAsync(coordinate, subrings);
+    }
+
+    @Override
+    public CompletableFuture<Long> batchAsync(List<Operation> operations) {
+        checkOperations(operations);
+        return delegate.batchAsync(operations);
+    }
+
+    @Override
+    public CompletableFuture<ExportPage> exportPageAsync(@Nullable String coordinate, @Nullable String cursor) {
+        token.requireClusterWide(Role.READ);
+        return delegate.exportPageAsync(coordinate, cursor);
+    }
+
+    @Override
+    public CompletableFuture<Location> locateAsync(String coordinate) {
+        token.requireSubtree(Coordinate.parse(coordinate));
+        return delegate.locateAsync(coordinate);
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getStatusAsync() {
+        token.requireClusterWide(Role.READ);
+        return delegate.getStatusAsync();
+    }
+
+    @Override
+    public CompletableFuture<Topology> fetchTopologyAsync() {
+        token.requireClusterWide(Role.READ);
+        return delegate.fetchTopologyAsync();
+    }
+
+    @Override
+    public CompletableFuture<Response> callNodeAsync(String node, Request request, Duration timeout) {
+        token.requireClusterWide(Role.ADMIN);
+        return delegate.callNodeAsync(node, request, timeout);
+    }
+
+    @Override
+    public CompletableFuture<Response> callControllerAsync(ControllerRequest request, Duration timeout) {
+        token.requireClusterWide(Role.ADMIN);
+        return delegate.callControllerAsync(request, timeout);
+    }
+
+    @Override
+    public List<CapturedArc> captureInterval(Interval interval, boolean isRetained) {
+        token.requireClusterWide(Role.ADMIN);
+        return delegate.captureInterval(interval, isRetained);
+    }
+
+    /** Leaves the shared client open. */
+    @Override
+    public void close() {}
+
+    private void checkOperations(List<Operation> operations) {
+        token.requireRole(Role.WRITE);
+        operations.forEach(operation -> token.requireSubtree(Coordinate.parse(operation.coordinate())));
+    }
+}

@@ -1,0 +1,118 @@
+package io.arcstore.server.monitoring;
+
+import static io.arcstore.server.monitoring.ProcessMetrics.createGauge;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Topology;
+import io.arcstore.model.Usage;
+import io.arcstore.protocol.CounterValue;
+import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.protocol.Response;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the metrics and the readiness of a node from its status. */
+final class NodeMetrics {
+    private NodeMetrics() {}
+
+    /** Returns whether the node belongs to a cluster, and votes under a known leader in every arc that it owns. */
+    static boolean isReady(Response.NodeStatus status, @Nullable Topology topology) {
+        return topology != null
+                && countRecoveringReplicas(status, topology) == 0
+                && countLeaderlessReplicas(status) == 0;
+    }
+
+    static List<MetricSnapshot> collectMetrics(
+            Response.NodeStatus status, @Nullable Topology topology, Path dataDirectory) {
+        List<MetricSnapshot> metrics = new ArrayList<>();
+        for (CounterValue counter : status.counters()) {
+            metrics.add(CounterSnapshot.builder()
+                    .name("arcstore_" + counter.name())
+                    .help("The counter " + counter.name() + " of 'arcstore status'.")
+                    .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                            .value((double) counter.value())
+                            .build())
+                    .build());
+        }
+        List<ReplicaStatus> replicas = status.replicas();
+        List<ReplicaStatus> led = replicas.stream()
+                .filter(replica -> !replica.liveVoters().isEmpty())
+                .toList();
+        List<Usage> usages = replicas.stream()
+                .filter(replica -> replica.arc().id() != Arc.CONTROLLER_ID)
+                .map(ReplicaStatus::usage)
+                .toList();
+        Collections.addAll(
+                metrics,
+                createGauge("epoch", "The placement epoch that the node has seen.", status.epoch()),
+                createGauge(
+                        "backlog_records",
+                        "Records that the node has still to copy or clean up.",
+                        status.backlogRecords()),
+                createGauge("replicas", "Replicas on the node.", replicas.size()),
+                createGauge("led_arcs", "Arcs that the node leads.", led.size()),
+                createGauge(
+                        "underreplicated_arcs",
+                        "Led arcs with an owner that does not vote.",
+                        led.stream()
+                                .filter(replica -> !replica.liveVoters()
+                                        .containsAll(replica.arc().owners()))
+                                .count()),
+                createGauge(
+                        "leaderless_replicas", "Owned replicas that know no leader.", countLeaderlessReplicas(status)),
+                createGauge(
+                        "documents",
+                        "Documents in all replicas of the node.",
+                        usages.stream().mapToLong(Usage::documentCount).sum()),
+                createGauge(
+                        "stored_bytes",
+                        "Logical size of all replicas of the node.",
+                        usages.stream().mapToLong(Usage::byteCount).sum()),
+                createGauge(
+                        "disk_free_bytes",
+                        "Usable space on the disk of the data directory.",
+                        dataDirectory.toFile().getUsableSpace()),
+                createGauge(
+                        "disk_size_bytes",
+                        "Size of the disk of the data directory.",
+                        dataDirectory.toFile().getTotalSpace()));
+        if (topology != null) {
+            metrics.add(createGauge(
+                    "draining",
+                    "1 while a drain is in force.",
+                    topology.getCluster().isDraining() ? 1 : 0));
+            metrics.add(createGauge(
+                    "recovering_replicas",
+                    "Owned arcs in which the node does not vote.",
+                    countRecoveringReplicas(status, topology)));
+        }
+        return metrics;
+    }
+
+    /** Counts by the topology, because a node with an empty disk has no replicas to report. */
+    private static long countRecoveringReplicas(Response.NodeStatus status, Topology topology) {
+        Set<Long> votingArcIds = status.replicas().stream()
+                .filter(ReplicaStatus::isVoter)
+                .map(replica -> replica.arc().id())
+                .collect(Collectors.toSet());
+        return topology.getPlacements().stream()
+                .filter(row -> row.arc().owners().contains(status.nodeId())
+                        && row.getTargetOwners().contains(status.nodeId()))
+                .filter(row -> !votingArcIds.contains(row.arc().id()))
+                .count();
+    }
+
+    private static long countLeaderlessReplicas(Response.NodeStatus status) {
+        return status.replicas().stream()
+                .filter(replica ->
+                        replica.leader() == null && replica.arc().owners().contains(status.nodeId()))
+                .count();
+    }
+}

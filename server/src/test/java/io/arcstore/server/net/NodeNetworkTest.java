@@ -1,0 +1,289 @@
+package io.arcstore.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.client.Addresses;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.wire.Codec;
+import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.Hello;
+import io.arcstore.protocol.wire.HelloReply;
+import io.arcstore.protocol.wire.RequestFrame;
+import io.arcstore.protocol.wire.ResponseFrame;
+import io.arcstore.routing.Operation;
+import io.arcstore.server.NodeRunner;
+import io.arcstore.server.security.NodeCredentials;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
+import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Drives one node in this process over raw sockets, with input that the client never sends. */
+@Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NodeNetworkTest {
+    private static final String TOKEN = "the-root-token-of-the-test";
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final byte[] LARGE_DOCUMENT = ('"' + "x".repeat(1 << 20) + '"').getBytes(StandardCharsets.UTF_8);
+
+    private final List<Socket> sockets = new ArrayList<>();
+    private String address;
+    private NodeRunner runner;
+    private FutureTask<Boolean> termination;
+    private ArcstoreClient client;
+    private Member member;
+
+    @BeforeEach
+    void startNode(@TempDir Path directory) throws IOException {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = "127.0.0.1:" + free.getLocalPort();
+        }
+        member = new Member("n1", address, "z1", "m1", 1, false);
+        runner = new NodeRunner(new NodeConfiguration(
+                member,
+                Addresses.resolveAddress(address),
+                directory,
+                List.of(),
+                new NodeCredentials(TOKEN, null),
+                256 << 20));
+        termination = new FutureTask<>(() -> {
+            runner.runNode();
+            return true;
+        });
+        new Thread(termination).start();
+        client = ArcstoreClient.open(ClientOptions.of(List.of(address), TOKEN)
+                .withReadTimeout(TIMEOUT)
+                .withWriteTimeout(TIMEOUT));
+        waitUntil(() -> client.callNode(address, new Request.GetNodeStatus(), TIMEOUT) instanceof Response.NodeStatus);
+    }
+
+    @AfterEach
+    void stopNode() throws Exception {
+        closeSockets();
+        client.close();
+        runner.requestStop();
+        termination.get();
+    }
+
+    @Test
+    void aNodeIsHealthyAtOnceAndReadyOnlyWhenItVotes() throws IOException {
+        assertThat(fetchHttp("/health")).startsWith("HTTP/1.1 200");
+        assertThat(fetchHttp("/ready")).startsWith("HTTP/1.1 503");
+        assertThat(fetchHttp("/v1/status")).startsWith("HTTP/1.1 404").contains("the gateway serves");
+
+        initializeCluster();
+        client.put("users/1", new byte[] {'1'});
+
+        waitUntil(() -> fetchHttp("/ready").startsWith("HTTP/1.1 200"));
+        waitUntil(() -> fetchHttp("/metrics").contains("\narcstore_documents 1.0\n"));
+        assertThat(fetchHttp("/metrics")).contains("\narcstore_applied_writes_total 1.0\n", "jvm_memory_used_bytes");
+    }
+
+    @Test
+    void everyMetricOfTheExampleAlertsExists() throws IOException {
+        initializeCluster();
+        client.put("users/1", new byte[] {'1'});
+        client.callNode(address, new Request.Read(-1, 0, null, List.of()), TIMEOUT);
+
+        List<String> names = Pattern.compile("arcstore_\\w+")
+                .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
+                .results()
+                .map(MatchResult::group)
+                .filter(name -> !name.contains("certificate"))
+                .toList();
+
+        assertThat(fetchHttp("/metrics")).contains(names);
+    }
+
+    @Test
+    void malformedFramesCloseOnlyTheirConnection() throws IOException {
+        Socket oversizedHello = openSocket();
+        sendBytes(oversizedHello, output -> output.writeInt(Frames.MAX_HELLO_BYTES + 1));
+        Socket oversized = openSession();
+        sendBytes(oversized, output -> output.writeInt(Frames.MAX_REQUEST_BYTES + 1));
+        Socket negative = openSession();
+        sendBytes(negative, output -> output.writeInt(-1));
+        Socket undecodable = openSession();
+        sendBytes(undecodable, output -> output.writeInt(Long.BYTES).writeLong(-1));
+        Socket truncated = openSession();
+        sendBytes(truncated, output -> output.writeInt(100).writeLong(1));
+        truncated.shutdownOutput();
+
+        for (Socket socket : List.of(oversizedHello, oversized, negative, undecodable, truncated)) {
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        assertThat(client.callNode(address, new Request.GetNodeStatus(), TIMEOUT))
+                .isInstanceOf(Response.NodeStatus.class);
+    }
+
+    @Test
+    void anotherProtocolVersionIsRefusedWithBothVersions() throws IOException {
+        Socket socket = openSocket();
+        sendBytes(socket, output -> output.writeInt(6).writeInt(Frames.MAGIC).writeShort(999));
+
+        assertThat(readFrame(socket, Frames.HELLO_REPLY))
+                .isEqualTo(new HelloReply.Refused(
+                        ErrorCode.INVALID_REQUEST, "protocol version is 999; this node supports " + Frames.VERSION));
+    }
+
+    @Test
+    void aConnectionWithoutAHelloIsClosed() throws IOException {
+        assertThat(openSocket().getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void largeRequestsBeyondTheBudgetAreRefusedBeforeTheirBodyWhileSmallOnesSucceed() throws Exception {
+        initializeCluster();
+        List<Socket> uploads = List.of(openSession(), openSession());
+        for (Socket upload : uploads) {
+            sendBytes(
+                    upload,
+                    output -> output.writeInt(Frames.MAX_REQUEST_BYTES).writeZero(Connection.FRAME_PREFIX_BYTES));
+        }
+
+        try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            ResponseFrame first = readers.invokeAny(uploads.stream()
+                    .<Callable<ResponseFrame>>map(upload -> () -> readFrame(upload, Frames.RESPONSE))
+                    .toList());
+            assertThat(first.response()).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+        }
+        assertThat(client.put("users/1", new byte[] {'1'})).isPositive();
+
+        for (Socket upload : uploads) {
+            upload.close();
+        }
+        assertThat(client.get("users/1")).isPresent();
+        assertThat(client.batch(Collections.nCopies(12, Operation.put("users/1", LARGE_DOCUMENT))))
+                .isPositive();
+    }
+
+    @Test
+    void aClientThatStopsReadingHoldsBoundedMemoryAndDoesNotBlockOthers() throws IOException {
+        initializeCluster();
+        client.put("users/1", LARGE_DOCUMENT);
+        Position position = PositionCodec.encode(Coordinate.parse("users/1"), RootDepths.DEFAULT);
+        Request read = new Request.Read(
+                client.locate("users/1").arcs().getFirst().id(), 1, position, List.of(Scan.ofDocument(position)));
+        int readCount = 300;
+        Socket stalled = openSession();
+
+        sendBytes(
+                stalled,
+                output -> IntStream.range(0, readCount)
+                        .forEach(callId -> Frames.writeFrame(Frames.REQUEST, new RequestFrame(callId, read), output)));
+
+        for (int round = 0; round < 50; round++) {
+            assertThat(client.get("users/1")).isPresent();
+            assertThat(((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT)
+                            .metric()
+                            .usedDirectMemory())
+                    .isLessThan(readCount / 2L * LARGE_DOCUMENT.length);
+        }
+        for (int index = 0; index < readCount; index++) {
+            assertThat(readFrame(stalled, Frames.RESPONSE).response())
+                    .matches(response -> response instanceof Response.ReadResult
+                            || (response instanceof Response.Refusal refusal
+                                    && refusal.code() == ErrorCode.OVERLOADED));
+        }
+    }
+
+    private void initializeCluster() {
+        ClusterSettings settings = new ClusterSettings(1, RootDepths.DEFAULT, 1 << 20, 1 << 30, 600_000);
+        client.callNode(
+                        address,
+                        new Request.Initialize(InitialPlacement.create("test", settings, List.of(member))),
+                        TIMEOUT)
+                .requireType(Response.Done.class);
+    }
+
+    private String fetchHttp(String path) {
+        try (Socket socket = openSocket()) {
+            sendBytes(
+                    socket,
+                    output -> output.writeCharSequence(
+                            "GET " + path + " HTTP/1.1\r\nAuthorization: Bearer " + TOKEN + "\r\n\r\n",
+                            StandardCharsets.UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private Socket openSocket() throws IOException {
+        Socket socket = new Socket();
+        sockets.add(socket);
+        socket.connect(Addresses.resolveAddress(address));
+        return socket;
+    }
+
+    private Socket openSession() throws IOException {
+        Socket socket = openSocket();
+        sendBytes(socket, output -> Frames.writeHello(new Hello.Client(TOKEN), output));
+        assertThat(readFrame(socket, Frames.HELLO_REPLY)).isInstanceOf(HelloReply.Accepted.class);
+        return socket;
+    }
+
+    private void closeSockets() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    private static void sendBytes(Socket socket, Consumer<ByteBuf> writer) throws IOException {
+        ByteBuf output = Unpooled.buffer();
+        writer.accept(output);
+        output.readBytes(socket.getOutputStream(), output.readableBytes());
+    }
+
+    private static <T> T readFrame(Socket socket, Codec<T> codec) throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        return codec.decode(input.readNBytes(input.readInt()));
+    }
+
+    /** The timeout of the test interrupts the thread. */
+    private static void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+    }
+}
