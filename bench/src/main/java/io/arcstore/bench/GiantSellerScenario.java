@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 final class GiantSellerScenario {
     private static final int FORCED_PIECE_COUNT = 4;
-    private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration SPLIT_TIMEOUT = Duration.ofMinutes(2);
 
     private final ArcstoreClient client;
     private final BenchSettings settings;

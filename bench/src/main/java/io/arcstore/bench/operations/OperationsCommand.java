@@ -30,13 +30,12 @@ import tools.jackson.databind.json.JsonMapper;
                 "Times single operations through the Java client, HTTP and the command line of a local cluster. Leaves about 500 MB of documents in it.")
 public final class OperationsCommand implements Callable<Integer> {
     private static final int MIN_REPETITIONS = 3;
-    private static final String ROW_FORMAT = "%-22s %-8s %5s %11s %11s %11s %11s%n";
 
     @Option(names = "--directory", paramLabel = "D", description = "The directory of a local cluster.")
     private Path directory = ClusterFile.DEFAULT_DIRECTORY;
 
     @Option(names = "--only", paramLabel = "REGEX", description = "Selects operations by a part of their name.")
-    private Pattern namePattern = Pattern.compile(".");
+    private Pattern namePattern = Pattern.compile(".*");
 
     @Option(names = "--interfaces", split = ",", paramLabel = "NAME", description = "The interfaces to time.")
     private List<ApiKind> apiKinds = List.of(ApiKind.values());
@@ -140,7 +139,7 @@ public final class OperationsCommand implements Callable<Integer> {
     }
 
     private void printCells(Object... cells) {
-        (printsJson ? System.err : System.out).printf(ROW_FORMAT, cells);
+        (printsJson ? System.err : System.out).printf("%-22s %-8s %5s %11s %11s %11s %11s%n", cells);
     }
 
     private static double[] sortMillis(LongStream nanos) {

@@ -45,7 +45,8 @@ public final class ResultFields {
                 .addStrings("owners", arc.owners())
                 .addString("start", Objects.toString(piece.start(), null))
                 .addString("end", Objects.toString(piece.end(), null));
-        if (piece.stripe() instanceof Stripe stripe) {
+        Stripe stripe = piece.stripe();
+        if (stripe != null) {
             writer.addLong("stripe_index", stripe.index()).addLong("stripe_count", stripe.count());
         }
     }
