@@ -18,6 +18,7 @@ final class FaultInjector {
     private final List<String> nodeIds;
     private final Set<String> pausedNodeIds = new TreeSet<>();
     private boolean isPartitioned;
+    private int killCount;
 
     /** {@code nodeIds} is a live view of the nodes that should be running. */
     FaultInjector(ClusterProcesses processes, List<String> nodeIds, RandomGenerator random, Findings findings) {
@@ -46,7 +47,10 @@ final class FaultInjector {
         findings.logEvent(fault + " " + targetIds);
         isPartitioned |= fault.needsFirewall();
         switch (fault) {
-            case KILL, KILL_MAJORITY, KILL_ALL -> processes.killNodes(targetIds);
+            case KILL, KILL_MAJORITY, KILL_ALL -> {
+                killCount++;
+                processes.killNodes(targetIds);
+            }
             case PAUSE -> {
                 pausedNodeIds.add(nodeId);
                 processes.sendSignal(nodeId, "STOP");
@@ -64,6 +68,10 @@ final class FaultInjector {
             default -> throw new IllegalArgumentException("fault " + fault + " has category " + fault.getCategory());
         }
         return nodeId;
+    }
+
+    int getKillCount() {
+        return killCount;
     }
 
     /** Starts the killed nodes, while pauses and partitions stay in force. */

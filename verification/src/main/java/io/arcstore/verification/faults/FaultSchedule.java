@@ -63,6 +63,7 @@ final class FaultSchedule {
     }
 
     private void runRound(Fault fault) {
+        int initialKillCount = injector.getKillCount();
         switch (fault.getCategory()) {
             case PROCESS, NETWORK -> {
                 injector.injectFault(fault);
@@ -90,6 +91,9 @@ final class FaultSchedule {
             waitRandomDuration();
         }
         injector.removeAllFaults();
+        if (fault == Fault.REPLACE_DEAD_NODE && injector.getKillCount() > initialKillCount) {
+            membership.recoverFromDeadNode(observer);
+        }
         observer.restoreMigrationRate();
     }
 

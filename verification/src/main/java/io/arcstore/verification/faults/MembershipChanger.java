@@ -1,6 +1,9 @@
 package io.arcstore.verification.faults;
 
+import io.arcstore.client.NodeReport;
 import io.arcstore.model.ClusterSettings;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -55,6 +58,32 @@ final class MembershipChanger {
             case SET_WEIGHT -> runCommand("node", "set-weight", nodeId, Double.toString(random.nextInt(1, 5) / 2.0));
             default -> throw new IllegalArgumentException("fault " + change + " has category " + change.getCategory());
         }
+    }
+
+    /**
+     * Waits until the dead member, if there is one, has left. An arc that lost it and then had another voter restart
+     * before the demotion must wait for the operator. If the status names the dead node after 10 s, this declares it lost.
+     */
+    void recoverFromDeadNode(ClusterObserver observer) {
+        long declarationNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        Waits.waitUntilEmpty("the dead node to leave", () -> {
+            List<NodeReport> nodes = observer.getStatus().nodes();
+            List<String> deadIds = nodes.stream()
+                    .map(node -> node.member().id())
+                    .filter(nodeId -> !nodeIds.contains(nodeId))
+                    .toList();
+            boolean isAwaited = nodes.stream()
+                    .flatMap(node -> node.getReplicas().stream())
+                    .anyMatch(replica -> !Collections.disjoint(replica.awaitedNodes(), deadIds));
+            if (isAwaited && System.nanoTime() - declarationNanos > 0) {
+                findings.incrementCount("dead nodes declared lost");
+                findings.logEvent("declaring " + deadIds + " lost");
+                processes
+                        .runLauncher("cluster", "recover", "--lost", deadIds.getFirst())
+                        .requireSuccess();
+            }
+            return deadIds;
+        });
     }
 
     /** Destroys the running nodes that are not among {@code memberIds}. */
