@@ -7,6 +7,9 @@ import io.arcstore.bench.driver.MongodbDriver.ReadGuarantee;
 import io.arcstore.bench.driver.Peer;
 import io.arcstore.bench.driver.PostgresqlDriver;
 import io.arcstore.bench.driver.ProcessCpu;
+import io.arcstore.bench.fleet.EpochsCommand;
+import io.arcstore.bench.fleet.MergeCommand;
+import io.arcstore.bench.fleet.WatchCommand;
 import io.arcstore.bench.operations.OperationsCommand;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.options.ClusterOptions;
@@ -32,7 +35,7 @@ import tools.jackson.core.JacksonException;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,
-        subcommands = OperationsCommand.class,
+        subcommands = {OperationsCommand.class, MergeCommand.class, WatchCommand.class, EpochsCommand.class},
         description = "Runs the marketplace workload in open loop and checks every answer.")
 public final class BenchCommand implements Callable<Integer> {
     @Spec

@@ -3,8 +3,10 @@ package io.arcstore.bench;
 import io.arcstore.bench.workload.Dataset;
 import io.arcstore.bench.workload.Mix;
 import io.arcstore.bench.workload.Shard;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -56,6 +58,16 @@ public final class BenchSettings {
 
     @Option(names = "--order-ids", paramLabel = "ORDER", description = "The top seller's ids: increasing or random.")
     private String orderIds = "increasing";
+
+    @Option(names = "--small-documents", description = "Reduce every document to about 100 bytes.")
+    private boolean hasSmallDocuments;
+
+    @Option(
+            names = "--window-log",
+            paramLabel = "FILE",
+            description = "Append each window's histograms, for 'bench merge'.")
+    @Nullable
+    Path windowLogFile;
 
     @Option(names = "--shard", paramLabel = "I/N", description = "Use only the roots whose index modulo N is I.")
     private String shard = "0/1";
@@ -112,7 +124,7 @@ public final class BenchSettings {
 
     Dataset getDataset() {
         boolean hasRandomOrderIds = parseChoice("--order-ids", orderIds, OrderIds.class) == OrderIds.RANDOM;
-        return new Dataset(seed, shopperCount, topSellerOrderCount, hasRandomOrderIds);
+        return new Dataset(seed, shopperCount, topSellerOrderCount, hasRandomOrderIds, hasSmallDocuments);
     }
 
     Mix getMix() {

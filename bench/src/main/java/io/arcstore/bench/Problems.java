@@ -1,6 +1,7 @@
 package io.arcstore.bench;
 
 import io.arcstore.bench.check.WrongAnswerException;
+import io.arcstore.model.ArcstoreException;
 import java.io.PrintWriter;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,6 +20,13 @@ final class Problems {
 
     static Throwable unwrap(Throwable failure) {
         return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    static String getErrorCode(Throwable failure) {
+        Throwable cause = unwrap(failure);
+        return cause instanceof ArcstoreException refusal
+                ? refusal.getCode().name()
+                : cause.getClass().getSimpleName();
     }
 
     /** Runs {@code check} and records the wrong answer that it throws, if any. */

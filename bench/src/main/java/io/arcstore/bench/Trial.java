@@ -2,14 +2,18 @@ package io.arcstore.bench;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.arcstore.bench.fleet.WindowCounts;
+import io.arcstore.bench.fleet.WindowLog;
 import io.arcstore.bench.workload.Mix;
 import io.arcstore.bench.workload.Request;
+import io.arcstore.bench.workload.Root;
 import io.arcstore.bench.workload.Shard;
 import io.arcstore.bench.workload.Traffic;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -37,6 +41,7 @@ final class Trial {
     private final int rate;
     private final PrintWriter progress;
     private final Recorder recorder;
+    private final Optional<WindowLog> windowLog;
     private final Semaphore readPermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
     private final Semaphore writePermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
 
@@ -46,6 +51,8 @@ final class Trial {
         this.rate = rate;
         this.progress = progress;
         this.recorder = new Recorder(settings.durationSeconds, settings.windowSeconds);
+        this.windowLog =
+                Optional.ofNullable(settings.windowLogFile).map(file -> new WindowLog(file, settings.windowSeconds));
     }
 
     Report.Measurement run(SplittableRandom random) throws InterruptedException {
@@ -72,6 +79,7 @@ final class Trial {
                 || !writePermits.tryAcquire(MAX_IN_FLIGHT_COUNT, COMPLETION_TIMEOUT_SECONDS, SECONDS)) {
             progress.println("requests without an answer count as errors");
         }
+        windowLog.ifPresent(WindowLog::writeAllWindows);
         return Report.Measurement.summarize(rate, startEpochMillis, usage, recorder);
     }
 
@@ -83,6 +91,7 @@ final class Trial {
             seconds = Math.min(seconds + SAMPLE_INTERVAL_SECONDS, settings.durationSeconds);
             TimeUnit.NANOSECONDS.sleep(startNanos + SECONDS.toNanos(seconds) - System.nanoTime());
             meter.takeSample();
+            windowLog.ifPresent(WindowLog::writeCompleteWindows);
             Report.Usage usage = meter.summarize();
             progress.printf(
                     "%5d s: %,.0f pages/s, %,.0f writes/s, %,d errors, %,d wrong answers%n",
@@ -120,10 +129,23 @@ final class Trial {
         return request.offsetNanos() < uniformFraction * rampNanos;
     }
 
+    private static WindowLog.Category getCategory(Request request) {
+        boolean isTopSeller = request.root().equals(Root.TOP_SELLER);
+        if (request.action() != Request.Action.READ_PAGE) {
+            return isTopSeller ? WindowLog.Category.TOP_SELLER_WRITE : WindowLog.Category.WRITE;
+        }
+        if (isTopSeller) {
+            return WindowLog.Category.TOP_SELLER_PAGE;
+        }
+        return request.root().isSeller() ? WindowLog.Category.SELLER_PAGE : WindowLog.Category.SHOPPER_PAGE;
+    }
+
     private void sendRequest(Request request, long offsetNanos, long scheduledNanos) {
         long sendDelayNanos = System.nanoTime() - scheduledNanos;
         Semaphore permits = request.action() == Request.Action.READ_PAGE ? readPermits : writePermits;
+        Optional<WindowCounts> window = windowLog.map(log -> log.recordScheduled(getCategory(request), scheduledNanos));
         if (!permits.tryAcquire()) {
+            window.ifPresent(counts -> counts.recordFailure("NOT_SENT"));
             recorder.recordScheduled(Operation.forRequest(request), offsetNanos, sendDelayNanos);
             recorder.failedCount.increment();
             return;
@@ -133,9 +155,11 @@ final class Trial {
         var _ = call.completion().whenComplete((nodeCount, failure) -> {
             if (failure == null) {
                 recorder.recordSuccess(call.operation(), offsetNanos, System.nanoTime() - scheduledNanos, nodeCount);
+                window.ifPresent(counts -> counts.recordSuccess(System.nanoTime() - scheduledNanos, nodeCount));
             } else {
                 recorder.failedCount.increment();
                 marketplace.problems().logError(failure);
+                window.ifPresent(counts -> counts.recordFailure(Problems.getErrorCode(failure)));
             }
             permits.release();
         });

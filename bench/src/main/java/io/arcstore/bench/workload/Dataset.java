@@ -11,8 +11,10 @@ import java.util.stream.Stream;
  * have run id 0. Run ids increase, so a run never reuses an earlier run's order id and recognizes what it left.
  *
  * @param hasRandomOrderIds whether the top seller's order ids are random; all other order ids increase
+ * @param hasSmallDocuments whether every document is reduced to about 100 bytes
  */
-public record Dataset(long seed, int shopperCount, int topSellerOrderCount, boolean hasRandomOrderIds) {
+public record Dataset(
+        long seed, int shopperCount, int topSellerOrderCount, boolean hasRandomOrderIds, boolean hasSmallDocuments) {
     public static final long REVISIONS_PER_RUN = 1_000_000_000;
 
     private static final int SHOPPERS_PER_3_SELLERS = 40;
@@ -22,7 +24,8 @@ public record Dataset(long seed, int shopperCount, int topSellerOrderCount, bool
 
     /** Returns an identifier that keeps this data apart from application data and from other seeds' data. */
     public String getName() {
-        return "bench_" + Long.toUnsignedString(seed) + (hasRandomOrderIds ? "_random" : "");
+        return "bench_" + Long.toUnsignedString(seed) + (hasRandomOrderIds ? "_random" : "")
+                + (hasSmallDocuments ? "_small" : "");
     }
 
     public int getSellerCount() {

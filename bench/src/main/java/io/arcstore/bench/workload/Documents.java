@@ -84,7 +84,10 @@ public final class Documents {
 
     private JsonBuffer renderDocument(Root root, long key, long revision) {
         JsonBuffer json = startDocument(root, key, revision);
-        if (key == Keys.PROFILE) {
+        if (dataset.hasSmallDocuments()) {
+            // These members make a profile patch valid for both sizes.
+            appendMutableProfileFields(json);
+        } else if (key == Keys.PROFILE) {
             appendMutableProfileFields(json);
             appendImmutableProfileFields(json.setSeed(dataset.hash(root, key)));
         } else if (key == Keys.BILLING) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class CheckerTest {
     private static final Root ROOT = Root.TOP_SELLER;
-    private static final Dataset DATASET = new Dataset(7, 100, 12, false);
+    private static final Dataset DATASET = new Dataset(7, 100, 12, false, false);
     private static final Documents DOCUMENTS = new Documents(DATASET);
 
     private final Checker checker = new Checker(DATASET, DOCUMENTS, Shard.ALL, 5, true);

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class WorkloadTest {
-    private static final Dataset DATASET = new Dataset(3, 200_000, 0, false);
+    private static final Dataset DATASET = new Dataset(3, 200_000, 0, false, false);
     private static final Documents DOCUMENTS = new Documents(DATASET);
 
     private static List<Request> createRequests(long seed, int requestCount) {
