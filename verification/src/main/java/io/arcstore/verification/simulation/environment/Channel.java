@@ -33,6 +33,15 @@ public final class Channel {
         }
     }
 
+    /** Runs the oldest task that is waiting, although the channel is held. */
+    void releaseOldestTask() {
+        if (heldCount == 0) {
+            throw new IllegalStateException("no task is waiting");
+        }
+        heldCount--;
+        loop.post(0, tasks.remove());
+    }
+
     private void runNextTask() {
         if (isHeld) {
             heldCount++;

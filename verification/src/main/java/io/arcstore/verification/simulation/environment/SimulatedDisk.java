@@ -18,6 +18,7 @@ public final class SimulatedDisk {
     private final SimulatedDocumentStore store;
     private long maxLatencyNanos = HEALTHY_MAX_LATENCY_NANOS;
     private boolean isFull;
+    private boolean dropsAllUnsyncedWrites;
     private @Nullable Runnable onSyncFailure;
 
     public SimulatedDisk(DiskImage image, EventLoop loop, RandomSource random, Coverage coverage) {
@@ -53,6 +54,16 @@ public final class SimulatedDisk {
         logCompletions.setHeld(isHung);
     }
 
+    /** Completes the oldest append of a hung log. */
+    public void completeOldestAppend() {
+        logCompletions.releaseOldestTask();
+    }
+
+    /** Makes a crash drop every unsynced write instead of a random suffix of them. */
+    public void dropAllUnsyncedWritesOnCrash() {
+        dropsAllUnsyncedWrites = true;
+    }
+
     /** While the document store is hung, no write or flush completes. */
     public void setStoreHung(boolean isHung) {
         storeCompletions.setHeld(isHung);
@@ -69,6 +80,10 @@ public final class SimulatedDisk {
 
     boolean isFull() {
         return isFull;
+    }
+
+    int drawSurvivingCount(int durableCount, int writtenCount) {
+        return dropsAllUnsyncedWrites ? durableCount : random.drawBoundaryBiased(durableCount, writtenCount);
     }
 
     long drawLatency() {

@@ -152,7 +152,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
     }
 
     StoreContent drawSurvivingContent() {
-        int lastIndex = disk.random.drawBoundaryBiased(durableIndex, versions.size() - 1);
+        int lastIndex = disk.drawSurvivingCount(durableIndex, versions.size() - 1);
         disk.coverage.add("unflushed_store_batches_dropped", versions.size() - 1 - lastIndex);
         StoreContent content = initialContent.copy();
         versions.subList(0, lastIndex + 1).forEach(version -> content.apply(version.batch(), version.documents()));

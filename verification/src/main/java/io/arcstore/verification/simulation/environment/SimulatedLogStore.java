@@ -50,7 +50,7 @@ public final class SimulatedLogStore implements LogStore {
     }
 
     List<byte[]> drawSurvivingRecords() {
-        int endIndex = disk.random.drawBoundaryBiased(durableCount, records.size());
+        int endIndex = disk.drawSurvivingCount(durableCount, records.size());
         int startIndex = Math.min(endIndex, disk.random.drawBoundaryBiased(0, deletableCount));
         disk.coverage.add("unsynced_log_records_dropped", records.size() - endIndex);
         return List.copyOf(records.subList(startIndex, endIndex));

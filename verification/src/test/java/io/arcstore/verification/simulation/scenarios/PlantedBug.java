@@ -1,0 +1,129 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.scenarios.CodeChange.redirectCalls;
+import static io.arcstore.verification.simulation.scenarios.CodeChange.replaceCalls;
+
+import java.lang.constant.ConstantDescs;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Defects that exist only in rewritten bytecode, each with the scenario that must expose it. */
+enum PlantedBug implements Runnable {
+    ACKNOWLEDGE_BEFORE_SYNC,
+    ACKNOWLEDGE_OVERWRITTEN_ENTRY,
+    VOTE_FROM_OLD_DISK,
+    FORGET_RECOVERY_TERM,
+    RECOVER_WITHOUT_CONTROLLER,
+    SKIP_READ_PROBE,
+    IGNORE_WITNESS_TERM,
+    IGNORE_WITNESS_LOG,
+    SKIP_EPOCH_CHECK_AT_APPLY,
+    SKIP_FENCE_CHECK_AT_APPLY,
+    RESUME_AROUND_PEER,
+    APPLY_RETRY_TWICE,
+    IGNORE_EVICTION_FLOOR,
+    KEEP_DOCUMENTS_AFTER_MOVE,
+    READ_THROUGH_TRANSACTION_LOCK,
+    SKIP_CROSS_ARC_VALIDATION;
+
+    List<CodeChange> getChanges() {
+        return switch (this) {
+            case ACKNOWLEDGE_BEFORE_SYNC ->
+                List.of(redirectCalls("raft.Follower", "getDurableIndex", "getSubmittedIndex"));
+            case ACKNOWLEDGE_OVERWRITTEN_ENTRY -> List.of(replaceCalls("raft.Follower", "onTruncate", 0));
+            case VOTE_FROM_OLD_DISK -> List.of(replaceCalls("raft.Replica", "nextLong", 1L));
+            case FORGET_RECOVERY_TERM -> List.of(replaceCalls("raft.RaftLog", "currentTerm", 0L));
+            case RECOVER_WITHOUT_CONTROLLER ->
+                List.of(new CodeChange(
+                        "raft.Election",
+                        "confirmInvolvedNodes",
+                        (code, _) -> code.invokeinterface(
+                                        Runnable.class.describeConstable().orElseThrow(), "run", ConstantDescs.MTD_void)
+                                .pop()));
+            case SKIP_READ_PROBE -> List.of(replaceCalls("node.read.ReadConfirmer", "hasQuorum", 1));
+            case IGNORE_WITNESS_TERM -> List.of(replaceCalls("node.read.ReadConfirmer", "term", 0L));
+            case IGNORE_WITNESS_LOG -> List.of(replaceCalls("node.read.Witness", "findLastAffecting", 0L));
+            case SKIP_EPOCH_CHECK_AT_APPLY ->
+                List.of(replaceCalls("node.state.ArcStateMachine", "screenWrite", ConstantDescs.NULL));
+            case SKIP_FENCE_CHECK_AT_APPLY -> List.of(replaceCalls("node.state.ArcStateMachine", "isClosed", 0));
+            case RESUME_AROUND_PEER -> List.of(replaceCalls("node.controller.ResumeCheck", "isEmpty", 1));
+            case APPLY_RETRY_TWICE ->
+                List.of(
+                        replaceCalls("node.state.ArcStateMachine", "find", ConstantDescs.NULL),
+                        replaceCalls("node.write.WriteService$PendingWrite", "find", ConstantDescs.NULL));
+            case IGNORE_EVICTION_FLOOR ->
+                List.of(replaceCalls("node.state.ArcStateMachine", "floorIndex", Long.MAX_VALUE));
+            case KEEP_DOCUMENTS_AFTER_MOVE -> List.of(replaceCalls("node.state.ArcStateMachine", "deleteDocuments", 0));
+            case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
+            case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("node.crossarc.ReadAttempt", "lastVersion", 0L));
+        };
+    }
+
+    /** Returns a regular expression for a part of the failure, so that an unrelated failure does not count. */
+    String getSymptom() {
+        return switch (this) {
+            case ACKNOWLEDGE_BEFORE_SYNC -> "was committed with term|but was: null";
+            case ACKNOWLEDGE_OVERWRITTEN_ENTRY -> "AppendAccepted";
+            case VOTE_FROM_OLD_DISK, RECOVER_WITHOUT_CONTROLLER -> "was committed with term|expected: UNAVAILABLE";
+            case FORGET_RECOVERY_TERM -> "was committed with term|round|no result from arc 1|no progress";
+            case SKIP_READ_PROBE,
+                    IGNORE_WITNESS_TERM,
+                    IGNORE_WITNESS_LOG,
+                    KEEP_DOCUMENTS_AFTER_MOVE,
+                    READ_THROUGH_TRANSACTION_LOCK,
+                    SKIP_CROSS_ARC_VALIDATION -> "\"old\"";
+            case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
+            case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
+            case RESUME_AROUND_PEER -> "P5";
+            case APPLY_RETRY_TWICE -> "the version of the retry";
+            case IGNORE_EVICTION_FLOOR -> "expected: OUTCOME_UNKNOWN";
+        };
+    }
+
+    /** Runs the scenario on the classes of the loader of this constant. */
+    @Override
+    public void run() {
+        switch (this) {
+            case ACKNOWLEDGE_BEFORE_SYNC ->
+                runScript(new DiskFaultTest(), DiskFaultTest::powerLossOfOneNodeAndThenOfAllLosesNothingAcknowledged);
+            case ACKNOWLEDGE_OVERWRITTEN_ENTRY ->
+                runScript(new ElectionTest(), ElectionTest::syncOfAnOverwrittenEntryDoesNotAcknowledgeItsReplacement);
+            case VOTE_FROM_OLD_DISK ->
+                runScript(new DiskFaultTest(), test -> test.emptyOrOldDiskFormsNoMajorityWithALaggingReplica(false));
+            case FORGET_RECOVERY_TERM ->
+                runScript(
+                        new RegressionTest(),
+                        RegressionTest::diskCopyFromAnAbandonedRecoveryDoesNotOverwriteLaterWrites);
+            case RECOVER_WITHOUT_CONTROLLER ->
+                runScript(new MigrationTest(), MigrationTest::removedReplicasThatReturnTogetherFormNoSecondCopy);
+            case SKIP_READ_PROBE, IGNORE_WITNESS_TERM ->
+                runScript(new StaleReadTest(), StaleReadTest::leaderWhoseClockMissedThePauseServesNothingStale);
+            case IGNORE_WITNESS_LOG ->
+                runScript(new StaleReadTest(), StaleReadTest::laggingFollowerWaitsForTheWriteThatItsWitnessHolds);
+            case SKIP_EPOCH_CHECK_AT_APPLY ->
+                runScript(new SplitTest(), SplitTest::writeLoggedBehindASplitIsAppliedByTheChildArc);
+            case SKIP_FENCE_CHECK_AT_APPLY ->
+                runScript(new DrainTest(), DrainTest::writeStalledOnADeposedLeaderDoesNotLandAfterTheDrain);
+            case RESUME_AROUND_PEER ->
+                runScript(new DrainTest(), DrainTest::deadBystanderDoesNotStopAMoveButBlocksTheResume);
+            case APPLY_RETRY_TWICE ->
+                runScript(
+                        new RetryTest(),
+                        test -> test.retryAfterAFailoverGetsTheOriginalAnswerAndHasNoEffect(Scenario.ArcChange.NONE));
+            case IGNORE_EVICTION_FLOOR ->
+                runScript(new RetryTest(), RetryTest::retryWhoseResultWasEvictedHasAnUnknownOutcomeAndNoEffect);
+            case KEEP_DOCUMENTS_AFTER_MOVE ->
+                runScript(new MigrationTest(), MigrationTest::documentDeletedElsewhereStaysDeletedWhenItsArcMovesBack);
+            case READ_THROUGH_TRANSACTION_LOCK ->
+                runScript(new SplitTest(), SplitTest::batchAcrossPiecesIsNeverHalfVisible);
+            case SKIP_CROSS_ARC_VALIDATION ->
+                runScript(new SplitTest(), SplitTest::readAcrossPiecesNeverShowsALaterWriteWithoutAnEarlierOne);
+        }
+    }
+
+    private static <T extends Scenario> void runScript(T scenario, Consumer<T> script) {
+        scenario.awaitPreferredLeaders();
+        script.accept(scenario);
+        scenario.checkCluster();
+    }
+}

@@ -1,0 +1,120 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Request;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.environment.DiskImage;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Scripts for the bugs in journal/simulator-bugs.md. A seed takes another path after any change of the code, and a
+ * script does not.
+ */
+class RegressionTest extends Scenario {
+    @Test
+    void conflictingTopologyCommitsDoNotStopTheController() {
+        Reply<Long> first = operator.orderLeader(ARC_ID, "n2");
+        Reply<Long> second = operator.orderLeader(ARC_ID, "n3");
+
+        assertThat(second.awaitValue()).isGreaterThan(first.awaitValue());
+    }
+
+    @Test
+    void delayedFirstAttemptDoesNotRefuseAWriteThatItsRetryApplies() {
+        MessageHold firstAttempt =
+                holdMessages(envelope -> envelope.message() instanceof Request.Write write && !write.isRetry());
+        MessageHold appends = holdEntries();
+        Reply<Long> write = client.put(PROFILE, NEW_VALUE);
+        awaitHeldMessage(appends);
+        operator.requestDrain(OWNERS);
+        cluster.runFor(100 * MILLISECOND);
+
+        firstAttempt.release();
+        cluster.runFor(100 * MILLISECOND);
+        appends.release();
+
+        assertThat(write.awaitValue()).isPositive();
+    }
+
+    /** The terms of recoveries are random, so the abandoned one is the higher in about half of the rounds. */
+    @Test
+    void diskCopyFromAnAbandonedRecoveryDoesNotOverwriteLaterWrites() {
+        for (int round = 0; round < 10; round++) {
+            MessageHold appends = holdEntries();
+            restartNodes(OWNERS);
+            awaitHeldMessage(appends);
+            cluster.runFor(10 * MILLISECOND);
+            SimulatedNode leader =
+                    cluster.getNode(appends.getHeldMessages().getFirst().senderId());
+            DiskImage copy = leader.copyDisk();
+            appends.stopCapturing();
+            restartNodes(OWNERS, () -> leader.restoreDisk(DiskImage.EMPTY));
+            cluster.awaitHealthy();
+            String json = "{\"round\":" + round + "}";
+            client.put(PROFILE, json).awaitValue();
+            checker.awaitConvergence();
+
+            restartNodes(OWNERS, () -> leader.restoreDisk(copy));
+
+            assertThat(client.awaitJson(PROFILE)).isEqualTo(json);
+            checker.awaitConvergence();
+        }
+    }
+
+    @Test
+    void arcRecoversWhenALearnerHasTheLongestLog() {
+        MessageHold appends = holdMessages(envelope -> hasEntry(
+                envelope,
+                entry -> entry.membership() != null || !envelope.receiverId().equals("n4")));
+        client.put(PROFILE, NEW_VALUE);
+        cluster.runFor(50 * MILLISECOND);
+        operator.orderMove(ARC_ID, List.of("n1", "n2", "n4")).awaitValue();
+        cluster.runFor(SECOND);
+        appends.stopCapturing();
+
+        restartNodes(OWNERS, () -> cluster.getNode("n1").restoreDisk(DiskImage.EMPTY));
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    @Test
+    void leaderWithAHungDocumentStoreIsReplaced() {
+        enableUntilHealed(getDisk("n1")::setStoreHung);
+        client.setTimeout(10 * SECOND);
+        long version = client.put(PROFILE, NEW_VALUE).awaitValue();
+
+        assertThat(client.write(List.of(Mutation.patch(PROFILE, NEW_VALUE))).awaitValue())
+                .isGreaterThan(version);
+    }
+
+    @Test
+    void drainSucceedsWhileALeaderCannotReachTheLeaderOfTheController() {
+        partitionHosts(List.of("n1"), List.of("n6"));
+
+        operator.awaitDrain(OWNERS);
+
+        assertThat(client.put(PROFILE, NEW_VALUE).awaitCompletion().findErrorCode())
+                .isEqualTo(ErrorCode.DRAINING);
+    }
+
+    @Test
+    void transactionCommitsWhileTheLeadersOfItsPiecesCannotReachEachOther() {
+        long pieceId = splitBefore(PROFILE);
+        operator.orderLeader(pieceId, "n2");
+        awaitLeader(pieceId, "n2");
+        partitionHosts(List.of("n1"), List.of("n2"));
+
+        Reply<Long> write =
+                client.write(List.of(Mutation.put("users/1/billing", NEW_VALUE), Mutation.put(PROFILE, NEW_VALUE)));
+
+        assertThat(write.awaitValue()).isPositive();
+    }
+}

@@ -1,0 +1,228 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.node.NodeOptions;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.RaftMessage;
+import io.arcstore.routing.Page;
+import io.arcstore.verification.history.ObservedDocument;
+import io.arcstore.verification.simulation.checks.ClusterChecker;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.ClusterInspector;
+import io.arcstore.verification.simulation.cluster.Operator;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.Environment;
+import io.arcstore.verification.simulation.environment.EventLoop;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
+import io.arcstore.verification.simulation.environment.SimulatedDisk;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/**
+ * The base of scripted fault scenarios. Arc 1 holds all documents, on n1 (its leader), n2 and n3; the controller is on
+ * n4, n5 and n6 (its leader). After each script every fault ends, and the cluster must pass the checks of a seeded run.
+ */
+abstract class Scenario {
+    static final long ARC_ID = 1;
+    static final List<String> OWNERS = List.of("n1", "n2", "n3");
+    static final List<String> OTHER_NODES = List.of("n4", "n5", "n6");
+    static final String ROOT = "users/1";
+    static final String BILLING = ROOT + "/billing";
+    static final String ORDERS = ROOT + "/orders";
+    static final String PROFILE = ROOT + "/profile";
+    static final String OLD_VALUE = "{\"value\":\"old\"}";
+    static final String NEW_VALUE = "{\"value\":\"new\"}";
+    static final int MAX_RECORDED_RESULTS = 64;
+    static final long DEMOTION_NANOS = 10 * SECOND;
+
+    private static final NodeOptions OPTIONS =
+            new NodeOptions(1 << 20, 2048, 1 << 16, 1 << 16, MAX_RECORDED_RESULTS, DEMOTION_NANOS);
+
+    /** A change of the arc that a script makes at its critical moment. */
+    enum ArcChange {
+        NONE,
+        SPLIT,
+        MOVE
+    }
+
+    final SimulatedCluster cluster;
+    final ClusterChecker checker;
+    final ClusterInspector inspector;
+    final Operator operator;
+    final SimulatedClient client;
+    /** Every root that the script writes. */
+    final List<String> roots = new ArrayList<>(List.of(ROOT));
+
+    private final List<Runnable> repairs = new ArrayList<>();
+
+    Scenario() {
+        this(ClusterConfig.of(6, 1).withOptions(OPTIONS));
+    }
+
+    Scenario(ClusterConfig config) {
+        cluster = SimulatedCluster.start(Environment.create(1, null), config);
+        checker = ClusterChecker.attachTo(cluster);
+        inspector = cluster.getInspector();
+        operator = cluster.getOperator();
+        client = cluster.createClient();
+    }
+
+    @BeforeEach
+    final void awaitPreferredLeaders() {
+        cluster.waitUntil(
+                "the preferred nodes lead",
+                () -> cluster.getTopology().getPlacements().stream()
+                        .allMatch(placement -> placement
+                                .preferredLeader()
+                                .equals(inspector.findLeader(placement.arc().id()))));
+        checker.awaitIdle();
+        client.getProcess().getRouter().adoptTopology(cluster.getTopology());
+    }
+
+    @AfterEach
+    final void checkCluster() {
+        healCluster();
+        cluster.runFor(3 * SECOND);
+        checker.awaitConvergence();
+        checker.checkDocuments(roots);
+        checker.checkHistory();
+    }
+
+    /** Ends the partitions, pauses and holds of the script, and starts every node. */
+    final void healCluster() {
+        repairs.forEach(Runnable::run);
+        repairs.clear();
+        cluster.getNodes().forEach(SimulatedNode::start);
+    }
+
+    final MessageHold holdMessages(Predicate<Envelope> filter) {
+        MessageHold hold = cluster.getNetwork().holdMessages(filter);
+        repairs.add(hold::release);
+        return hold;
+    }
+
+    final MessageHold holdMessagesTo(String receiverId, Class<?> type) {
+        return holdMessages(envelope -> envelope.receiverId().equals(receiverId) && envelope.carries(type));
+    }
+
+    /** Holds every append that carries an entry of the arc. */
+    final MessageHold holdEntries() {
+        return holdMessages(envelope -> hasEntry(envelope, _ -> true));
+    }
+
+    final void awaitHeldMessage(MessageHold hold) {
+        cluster.waitUntil("a message is held", () -> !hold.getHeldMessages().isEmpty());
+    }
+
+    /** Cuts nodes off from the other nodes, but not from the clients. */
+    final void isolateNodes(String... nodeIds) {
+        repairs.add(cluster.isolateNodes(nodeIds));
+    }
+
+    final void partitionHosts(List<String> firstSide, List<String> secondSide) {
+        repairs.add(cluster.getNetwork().partition(firstSide, secondSide, false));
+    }
+
+    final void enableUntilHealed(Consumer<Boolean> fault) {
+        fault.accept(true);
+        repairs.add(() -> fault.accept(false));
+    }
+
+    /** Creates a client with the current topology and a long timeout, which reaches only {@code nodeIds} until the healing. */
+    final SimulatedClient createClientOf(String... nodeIds) {
+        SimulatedClient created = cluster.createClient();
+        created.setTimeout(30 * SECOND);
+        created.getProcess().getRouter().adoptTopology(cluster.getTopology());
+        List<String> unreachableIds = new ArrayList<>(cluster.getNodeIds());
+        unreachableIds.removeAll(List.of(nodeIds));
+        partitionHosts(List.of(created.getId()), unreachableIds);
+        return created;
+    }
+
+    final void restartNodes(List<String> nodeIds, Runnable whileStopped) {
+        nodeIds.forEach(nodeId -> cluster.getNode(nodeId).cutPower());
+        whileStopped.run();
+        nodeIds.forEach(nodeId -> cluster.getNode(nodeId).start());
+    }
+
+    final void restartNodes(List<String> nodeIds) {
+        restartNodes(nodeIds, () -> {});
+    }
+
+    /** Splits before {@code coordinate}, waits until the topology shows that, and returns the id of the new arc. */
+    final long splitBefore(String coordinate) {
+        long parentId = inspector.getArc(coordinate).id();
+        operator.orderRangeSplit(coordinate).awaitValue();
+        cluster.waitUntil(
+                "the arc has split", () -> inspector.getArc(coordinate).id() != parentId);
+        return inspector.getArc(coordinate).id();
+    }
+
+    final void moveArc(long arcId, List<String> targetOwners) {
+        long epoch = operator.orderMove(arcId, targetOwners).awaitValue();
+        cluster.waitUntil(
+                "the arc has moved",
+                () -> cluster.getTopology().getPlacement(arcId).arc().moveEpoch() >= epoch);
+    }
+
+    final void changeArc(ArcChange change) {
+        switch (change) {
+            case NONE -> {}
+            case SPLIT -> splitBefore(PROFILE);
+            case MOVE -> moveArc(ARC_ID, OTHER_NODES);
+        }
+    }
+
+    final void awaitLeader(long arcId, String nodeId) {
+        cluster.waitUntil(nodeId + " leads arc " + arcId, () -> nodeId.equals(inspector.findLeader(arcId)));
+    }
+
+    final EventLoop getLoop(String nodeId) {
+        return cluster.getNode(nodeId).getProcess().getLoop();
+    }
+
+    final SimulatedDisk getDisk(String nodeId) {
+        return cluster.getNode(nodeId).getProcess().getDisk();
+    }
+
+    final long getCounter(String nodeId, String name) {
+        return cluster.getNode(nodeId).getProcess().getStatus().counters().stream()
+                .filter(counter -> counter.name().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .value();
+    }
+
+    static @Nullable ErrorCode awaitErrorCode(Reply<?> reply) {
+        return reply.awaitCompletion().findErrorCode();
+    }
+
+    static List<String> awaitValues(Reply<Page> read) {
+        return read.awaitValue().subrings().stream()
+                .flatMap(subring -> SimulatedClient.listDocuments(subring.documents()).stream())
+                .map(ObservedDocument::value)
+                .toList();
+    }
+
+    static String createValue(int number) {
+        return "{\"value\":" + number + "}";
+    }
+
+    static boolean hasEntry(Envelope envelope, Predicate<Entry> predicate) {
+        return envelope.message() instanceof PeerMessage.Consensus(long arcId, RaftMessage.Append append)
+                && arcId == ARC_ID
+                && append.entries().stream().anyMatch(predicate);
+    }
+}
