@@ -46,3 +46,10 @@ peer is what keeps peer sets small.
 A profile put 58% of the time in the peer-limit check, but skipping that check gained little: the cost was the number of
 offers. After the last step, 240 to 260 moves 7.55-7.60%, the fullest node holds 1.018-1.023 times the mean with at most 16
 peers, and 50 random changes end at no more than 24 peers. A plan that finds nothing to do takes 0.12 s.
+
+## Removing a node
+
+Removing one of 24 nodes moved 1.10 times its bytes on average (worst 1.15): the evacuation overfilled some receivers, and
+the balancer then took *other* arcs from them. It now first passes on replicas that a node gained in the same plan, which
+copies nothing more. That gives 1.00 for 7, 9, 13 and 24 nodes and at most 1.02 for 60. With 5 and 6 nodes, where few
+receivers qualify for each arc, the means are 1.02 and 1.06 and the worst case is 1.18.

@@ -26,6 +26,6 @@ public sealed interface SurveyResponse extends Response {
      * @param rootUsage the part of {@code root} that is in the arc
      * @param positions ascending positions of {@code root}, at about equal distances in size
      */
-    record SizeSurvey(Arc arc, @Nullable Position root, Usage rootUsage, List<Position> positions)
+    record SizeSurvey(Arc arc, Usage arcUsage, @Nullable Position root, Usage rootUsage, List<Position> positions)
             implements SurveyResponse {}
 }

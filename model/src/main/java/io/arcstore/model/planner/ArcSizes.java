@@ -14,7 +14,7 @@ final class ArcSizes {
      * A piece of a split root counts as at most this many mean arcs. Otherwise, where that root is most of the data,
      * all other roots and their traffic would move to the few nodes without a piece.
      */
-    private static final double MAX_PIECE_RATIO = 4;
+    private static final double MAX_PIECE_RATIO = 15;
 
     private final Map<Long, ArcLoad> loads;
     private final double baseBytes;

@@ -53,9 +53,13 @@ final class PlannedArc {
     int countAddedOwners() {
         int count = 0;
         for (PlannedNode owner : copyset.owners) {
-            count += placement.getTargetOwners().contains(owner.getId()) ? 0 : 1;
+            count += isAddedOwner(owner) ? 1 : 0;
         }
         return count;
+    }
+
+    boolean isAddedOwner(PlannedNode owner) {
+        return !placement.getTargetOwners().contains(owner.getId());
     }
 
     boolean hasNewOwners() {

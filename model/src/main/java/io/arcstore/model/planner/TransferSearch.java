@@ -19,7 +19,7 @@ final class TransferSearch {
     private static final double BASE_COST = 1;
 
     private enum Rank {
-        /** Neither node passes its settled range, and neither reverses its direction in this plan. */
+        /** Neither node passes its settled range, and no bytes move twice. */
         DIRECT,
         /** Neither node passes its settled range, but one of them both gains and loses replicas. */
         INDIRECT,
@@ -30,7 +30,7 @@ final class TransferSearch {
     }
 
     private record Transfer(
-            Copyset copyset, PlannedNode donor, PlannedNode receiver, Rank rank, double score, boolean isBatch) {}
+            List<PlannedArc> arcs, PlannedNode donor, PlannedNode receiver, Rank rank, double score, boolean isBatch) {}
 
     private final Layout layout;
     private final double margin;
@@ -57,29 +57,54 @@ final class TransferSearch {
         if (best == null || best.rank != Rank.DIRECT) {
             return true;
         }
-        return isDirect(donor, receiver)
+        return receiver.size >= receiver.initialSize
                 && getBenefit(donor, receiver, getGoalSize(donor, receiver)) > best.score * BASE_COST;
     }
 
     void offerTransfer(Copyset copyset, PlannedNode donor, PlannedNode receiver) {
-        double smallestSize = copyset.getSmallestArc().size;
+        offerArcs(copyset, copyset.arcs, copyset.size, donor, receiver, isDirect(donor, receiver));
+        if (donor.size > donor.initialSize) {
+            // Passing on a replica that the donor gained in this plan copies no additional bytes.
+            List<PlannedArc> gained =
+                    copyset.arcs.stream().filter(arc -> arc.isAddedOwner(donor)).toList();
+            if (!gained.isEmpty()) {
+                offerArcs(
+                        copyset,
+                        gained,
+                        gained.stream().mapToDouble(arc -> arc.size).sum(),
+                        donor,
+                        receiver,
+                        true);
+            }
+        }
+    }
+
+    /** {@code arcs} belong to {@code copyset} and are ordered by descending size. */
+    private void offerArcs(
+            Copyset copyset,
+            List<PlannedArc> arcs,
+            double totalSize,
+            PlannedNode donor,
+            PlannedNode receiver,
+            boolean isDirect) {
+        double smallestSize = arcs.get(arcs.size() - 1).size;
         if (!isImprovement(donor, receiver, smallestSize)) {
             return;
         }
         boolean isBatch = canAbsorb(donor, receiver, smallestSize);
-        double size = isBatch ? Math.min(copyset.size, getGoalSize(donor, receiver)) : smallestSize;
+        double size = isBatch ? Math.min(totalSize, getGoalSize(donor, receiver)) : smallestSize;
         if (best != null && best.rank == Rank.DIRECT && getBenefit(donor, receiver, size) <= best.score * BASE_COST) {
             return;
         }
         boolean isWhole = size >= copyset.size || copyset.arcs.size() == 1;
         double cost = getPeerCost(copyset, donor, receiver, isWhole);
-        Rank rank = !isBatch ? Rank.CASCADING : isDirect(donor, receiver) ? Rank.DIRECT : Rank.INDIRECT;
+        Rank rank = !isBatch ? Rank.CASCADING : isDirect ? Rank.DIRECT : Rank.INDIRECT;
         double score = isBatch ? getBenefit(donor, receiver, size) / cost : getCascadingScore(donor, receiver, cost);
         if (isBetter(rank, score) && exceedsPeerLimit(layout, copyset, donor, receiver, isWhole)) {
             rank = Rank.OVER_PEER_LIMIT;
         }
         if (isBetter(rank, score)) {
-            best = new Transfer(copyset, donor, receiver, rank, score, isBatch);
+            best = new Transfer(arcs, donor, receiver, rank, score, isBatch);
         }
     }
 
@@ -96,7 +121,7 @@ final class TransferSearch {
         PlannedNode receiver = best.receiver;
         double remainingSize = getGoalSize(donor, receiver);
         int changeCount = layout.getChangeCount();
-        for (PlannedArc arc : best.isBatch ? List.copyOf(best.copyset.arcs) : List.<PlannedArc>of()) {
+        for (PlannedArc arc : best.isBatch ? List.copyOf(best.arcs) : List.<PlannedArc>of()) {
             if (arc.size / 2 <= remainingSize
                     && canAbsorb(donor, receiver, arc.size)
                     && isImprovement(donor, receiver, arc.size)) {
@@ -105,7 +130,7 @@ final class TransferSearch {
             }
         }
         if (layout.getChangeCount() == changeCount) {
-            layout.moveReplica(best.copyset.getSmallestArc(), donor, receiver);
+            layout.moveReplica(best.arcs.get(best.arcs.size() - 1), donor, receiver);
         }
         return true;
     }

@@ -62,6 +62,22 @@ class RebalancingTest {
         assertThat(cluster.countLeastDistinct(Member::zone)).isEqualTo(Math.min(3, zoneCount));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {7, 9, 13, 24})
+    void removingOneNodeMovesOnlyItsOwnBytes(int nodeCount) {
+        for (int index = 0; index < nodeCount; index++) {
+            ClusterModel cluster = new ClusterModel(nodeCount, 1).fillArcs(1e9, 0, 0.1, random);
+            cluster.runUntilStable();
+            double minimumBytes = cluster.sumByNode(cluster::getBytes).get("n" + index);
+
+            cluster.updateMember("n" + index, 1, true);
+
+            assertThat(cluster.completePlan(cluster.createPlan()) / minimumBytes).isBetween(1.0, 1.02);
+            assertThat(cluster.runUntilStable()).isZero();
+            assertBalanced(cluster);
+        }
+    }
+
     @Test
     void committedPlanLeavesNothingToMove() {
         ClusterModel cluster = createFilledCluster();

@@ -61,15 +61,16 @@ public final class ArcSurveyor {
 
     private void surveyCollection(Arc arc, List<Position> sample, Position collection, Consumer<Response> responder) {
         Interval children = arc.extent().interval().intersect(Interval.ofDescendants(collection));
-        StoreSnapshot snapshot = context.store().openSnapshot();
-        snapshot.<Response>read(
-                view -> {
-                    try (DocumentCursor cursor = view.openCursor(arc.extent().getLane(), children, true)) {
-                        return new SurveyResponse.WriteSurvey(arc, sample, collection, cursor.advance());
-                    }
-                },
-                responder);
-        snapshot.close();
+        context.store()
+                .<Response>readRoots(
+                        new long[] {collection.getRootHash()},
+                        view -> {
+                            try (DocumentCursor cursor =
+                                    view.openCursor(arc.extent().getLane(), children, true)) {
+                                return new SurveyResponse.WriteSurvey(arc, sample, collection, cursor.advance());
+                            }
+                        },
+                        responder);
     }
 
     private void surveySize(Arc arc, Consumer<Response> responder) {

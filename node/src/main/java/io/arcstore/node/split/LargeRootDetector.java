@@ -72,7 +72,7 @@ final class LargeRootDetector {
                 .ifPresent(report -> requestScan(report, survey -> {
                     scannedArcs.put(
                             survey.arc().id(),
-                            new ScannedArc(survey, report.getUsage(), summary.getExcessBytes(report)));
+                            new ScannedArc(survey, summary.getExcessBytes(survey.arc(), survey.arcUsage())));
                     proposeSplit(summary.sizeLimit, survey);
                 }));
     }
@@ -117,7 +117,7 @@ final class LargeRootDetector {
         }
         SizeLimit limit = summary.sizeLimit;
         double growth = scanned.estimateGrowth(summary.getExcessBytes(report));
-        double fillGrowth = limit.computeFillRatio(report.getUsage()) - limit.computeFillRatio(scanned.arcUsage);
+        double fillGrowth = limit.computeFillRatio(report.getUsage()) - limit.computeFillRatio(scanned.survey.arcUsage());
         double rootFillRatio = limit.computeFillRatio(scanned.survey.rootUsage());
         return growth > 2
                 || growth < 0.5
@@ -141,7 +141,7 @@ final class LargeRootDetector {
                 : Optional.of(SplitProposal.ofRanges(survey.arc(), survey.root(), boundaries));
     }
 
-    private record ScannedArc(SizeSurvey survey, Usage arcUsage, double excessBytes) {
+    private record ScannedArc(SizeSurvey survey, double excessBytes) {
         /** Returns the factor by which the root has grown, if it accounts for the whole change of the excess. */
         double estimateGrowth(double currentExcessBytes) {
             return Math.max(

@@ -83,7 +83,11 @@ public final class LoadSummary {
 
     /** Small roots are spread evenly by their hashes, so these bytes belong to large ones. */
     double getExcessBytes(ArcReport report) {
-        return report.getUsage().byteCount() - bytesPerWidth * getWidth(report);
+        return getExcessBytes(report.getArc(), report.getUsage());
+    }
+
+    double getExcessBytes(Arc arc, Usage usage) {
+        return usage.byteCount() - bytesPerWidth * HashRanges.getWidth(arc.extent());
     }
 
     private boolean isDense(ArcReport report) {

@@ -25,6 +25,7 @@ final class SizeScan {
     private long sampleIntervalBytes;
     private long bytesUntilSample;
     private Position nextStart;
+    private Usage arcUsage = Usage.ZERO;
 
     /** The first document of the root that the scan is in. */
     private @Nullable Position current;
@@ -63,7 +64,7 @@ final class SizeScan {
     SurveyResponse.SizeSurvey createSurvey() {
         Position root = largest == null ? null : PositionSamples.getRoot(largest, rootDepths);
         return new SurveyResponse.SizeSurvey(
-                arc, root, largestUsage, root == null ? List.of() : PositionSamples.filterSubtree(sample, root));
+                arc, arcUsage, root, largestUsage, root == null ? List.of() : PositionSamples.filterSubtree(sample, root));
     }
 
     private void countDocument(Position position, Usage usage) {
@@ -71,6 +72,7 @@ final class SizeScan {
             current = position;
             currentUsage = Usage.ZERO;
         }
+        arcUsage = arcUsage.add(usage);
         currentUsage = currentUsage.add(usage);
         if (SizeLimit.getPaddedBytes(currentUsage) >= SizeLimit.getPaddedBytes(largestUsage)) {
             largest = current;

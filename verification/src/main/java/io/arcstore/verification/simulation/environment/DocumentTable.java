@@ -13,16 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
-/** One immutable version of the documents of a store. A change copies the table, which is small in a simulation. */
+/** One immutable version of the documents of a store. Versions share their structure. */
 public final class DocumentTable implements StoreView {
     static final DocumentTable EMPTY = new DocumentTable(List.of());
 
-    private final List<NavigableMap<Position, StoredDocument>> lanes;
+    private final List<TreePMap<Position, StoredDocument>> lanes;
 
-    private DocumentTable(List<NavigableMap<Position, StoredDocument>> lanes) {
+    private DocumentTable(List<TreePMap<Position, StoredDocument>> lanes) {
         this.lanes = lanes;
     }
 
@@ -58,26 +59,26 @@ public final class DocumentTable implements StoreView {
 
     /** Returns the table after {@code operation}: this one if it does not concern documents. */
     DocumentTable apply(StoreOperation operation) {
-        DocumentTable result = this;
-        if (operation instanceof StoreOperation.PutDocument put) {
-            result = copyLane(put.lane());
-            result.lanes.get(put.lane()).put(put.document().position(), put.document());
-        } else if (operation instanceof StoreOperation.DeleteDocument delete) {
-            result = copyLane(delete.lane());
-            result.lanes.get(delete.lane()).remove(delete.position());
-        } else if (operation instanceof StoreOperation.DeleteInterval delete) {
-            result = copyLane(delete.lane());
-            result.getRange(delete.lane(), delete.interval()).clear();
-        }
-        return result;
+        return switch (operation) {
+            case StoreOperation.PutDocument put ->
+                changeLane(put.lane(), lane -> lane.plus(put.document().position(), put.document()));
+            case StoreOperation.DeleteDocument delete ->
+                changeLane(delete.lane(), lane -> lane.minus(delete.position()));
+            case StoreOperation.DeleteInterval delete ->
+                changeLane(
+                        delete.lane(),
+                        lane -> lane.minusAll(
+                                getRange(delete.lane(), delete.interval()).keySet()));
+            default -> this;
+        };
     }
 
-    private DocumentTable copyLane(int lane) {
-        List<NavigableMap<Position, StoredDocument>> copy = new ArrayList<>(lanes);
+    private DocumentTable changeLane(int lane, UnaryOperator<TreePMap<Position, StoredDocument>> change) {
+        List<TreePMap<Position, StoredDocument>> copy = new ArrayList<>(lanes);
         while (copy.size() <= lane) {
-            copy.add(new TreeMap<>());
+            copy.add(TreePMap.empty());
         }
-        copy.set(lane, new TreeMap<>(copy.get(lane)));
+        copy.set(lane, change.apply(copy.get(lane)));
         return new DocumentTable(copy);
     }
 
