@@ -57,7 +57,7 @@ final class GiantSellerScenario {
         this.cursorCheck = new CursorCheck(client, seller, marketplace);
     }
 
-    /** {@code diskBytes} supplies the size of all data directories, or 0 where it is unknown. */
+    /** {@code diskBytes} supplies the size of all document stores, or 0 where it is unknown. */
     GiantSellerReport run(LongSupplier diskBytes) throws InterruptedException {
         var runner = new BulkRunner(progress);
         new Loader(marketplace, settings.getShard(), runner).loadDataset();

@@ -22,9 +22,9 @@ public sealed interface PieceRequest extends Request {
             implements PieceRequest {}
 
     /** The first phase of a transaction, answered with a {@link Response.VoteResult}. */
-    record PreparePiece(long arcId, Extent extent, TransactionId id, List<Mutation> mutations)
+    record PreparePiece(long arcId, Extent extent, TransactionId id, List<List<Mutation>> writes)
             implements PieceRequest {}
 
-    /** The second phase: commits with {@code version}, or aborts if that is 0. */
-    record FinishPiece(long arcId, Extent extent, TransactionId id, long version) implements PieceRequest {}
+    /** The second phase of a transaction. */
+    record FinishPiece(long arcId, Extent extent, TransactionId id, Decision decision) implements PieceRequest {}
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastVersion the highest version that the arcs have assigned
  */
 public record Vote(long lastVersion, @Nullable Failure failure) {
-    /** Why the mutation at {@code mutationIndex} fails. */
+    /** Why the mutation at {@code mutationIndex}, counted over all writes, fails; or with -1, why all do. */
     public record Failure(int mutationIndex, ErrorCode code, String message) {}
 
     /** Returns the vote of both together. The failure of the earlier mutation wins, as it would in a single arc. */

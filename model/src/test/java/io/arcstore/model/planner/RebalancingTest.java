@@ -72,7 +72,8 @@ class RebalancingTest {
 
             cluster.updateMember("n" + index, 1, true);
 
-            assertThat(cluster.completePlan(cluster.createPlan()) / minimumBytes).isBetween(1.0, 1.02);
+            assertThat(cluster.completePlan(cluster.createPlan()) / minimumBytes)
+                    .isBetween(1.0, 1.02);
             assertThat(cluster.runUntilStable()).isZero();
             assertBalanced(cluster);
         }

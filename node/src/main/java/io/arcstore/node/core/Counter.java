@@ -31,6 +31,8 @@ public enum Counter {
     CHECKPOINTS,
     /** Writes that spanned arcs and that this node coordinated to a decision. */
     CROSS_ARC_WRITES,
+    /** The transactions that carried those writes. */
+    CROSS_ARC_TRANSACTIONS,
     /** Reads that spanned arcs and that this node coordinated. */
     CROSS_ARC_READS,
     /** Rounds of cross-arc reads that were repeated because a piece changed. */

@@ -7,6 +7,7 @@ import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.Command;
 import io.arcstore.protocol.BackupRequest;
+import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Request;
@@ -46,12 +47,12 @@ public final class CrossArcService {
         switch (request) {
             case PieceRequest.ReadPiece read ->
                 pieceReader.onRead(read, read.root().getRootHash(), responder);
-            case PieceRequest.PreparePiece(long arcId, Extent extent, TransactionId id, List<Mutation> mutations) ->
+            case PieceRequest.PreparePiece(long arcId, Extent extent, TransactionId id, List<List<Mutation>> writes) ->
                 participant.proposeStep(
-                        arcId, id.root(), request, new Command.PrepareTransaction(id, extent, mutations), responder);
-            case PieceRequest.FinishPiece(long arcId, Extent extent, TransactionId id, long version) ->
+                        arcId, id.root(), request, new Command.PrepareTransaction(id, extent, writes), responder);
+            case PieceRequest.FinishPiece(long arcId, Extent extent, TransactionId id, Decision decision) ->
                 participant.proposeStep(
-                        arcId, id.root(), request, new Command.FinishTransaction(id, extent, version), responder);
+                        arcId, id.root(), request, new Command.FinishTransaction(id, extent, decision), responder);
         }
     }
 

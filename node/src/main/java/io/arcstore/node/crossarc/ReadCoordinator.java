@@ -24,7 +24,12 @@ final class ReadCoordinator {
     private static final int MAX_ROUNDS = 128;
     private static final int MAX_WAITING_READS = 2048;
     private static final int MAX_ATTEMPTS = 8;
-    private static final long FIRST_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long MIN_FIRST_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long MAX_FIRST_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(128);
+    /** The first hold lasts for this many mean attempts. An attempt releases it earlier when it validates. */
+    private static final int HOLD_TO_ATTEMPT_RATIO = 4;
+
+    private static final int MEAN_WINDOW_ATTEMPTS = 8;
     private static final long LAYOUT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final NodeContext context;
@@ -32,6 +37,8 @@ final class ReadCoordinator {
 
     /** For each query with a round in progress, the reads that wait for the next round. */
     private final Map<Query, List<Consumer<Response>>> waitingReads = new HashMap<>();
+
+    private long meanAttemptNanos;
 
     private record Query(Position root, List<Scan> scans) {}
 
@@ -80,7 +87,12 @@ final class ReadCoordinator {
             context.scheduler().schedule(LAYOUT_RETRY_NANOS, retry);
             return;
         }
+        long startNanos = context.getNanos();
+        long firstHoldNanos =
+                Math.clamp(HOLD_TO_ATTEMPT_RATIO * meanAttemptNanos, MIN_FIRST_HOLD_NANOS, MAX_FIRST_HOLD_NANOS);
         Consumer<Response> onResponse = response -> {
+            long elapsedNanos = Math.min(context.getNanos() - startNanos, MAX_FIRST_HOLD_NANOS);
+            meanAttemptNanos += (elapsedNanos - meanAttemptNanos) / MEAN_WINDOW_ATTEMPTS;
             if (response instanceof Response.Refusal refusal && refusal.code() == ErrorCode.STALE_EPOCH) {
                 context.scheduler().defer(retry);
             } else if (response instanceof Response.Refusal refusal) {
@@ -90,7 +102,7 @@ final class ReadCoordinator {
                 callback.accept(response);
             }
         };
-        new ReadAttempt(context, router, query.root(), FIRST_HOLD_NANOS << attemptIndex, onResponse)
+        new ReadAttempt(context, router, query.root(), firstHoldNanos << attemptIndex, onResponse)
                 .start(query.scans(), pieces);
     }
 }

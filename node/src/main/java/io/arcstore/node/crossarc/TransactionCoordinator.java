@@ -85,7 +85,8 @@ final class TransactionCoordinator {
             }
             List<PieceRequest> requests = pieces.stream()
                     .filter(piece -> !piece.extent().equals(homeExtent))
-                    .filter(piece -> transaction.write().mutations().stream()
+                    .filter(piece -> transaction.getMutations().stream()
+                            .flatMap(List::stream)
                             .anyMatch(mutation -> piece.extent().overlaps(mutation.getInterval())))
                     .map(this::createRequest)
                     .toList();
@@ -93,17 +94,19 @@ final class TransactionCoordinator {
         }
 
         private PieceRequest createRequest(Arc piece) {
-            if (transaction.isDecided()) {
+            if (transaction.decision() != null) {
                 return new PieceRequest.FinishPiece(
-                        piece.id(), piece.extent(), transaction.id(), transaction.version());
+                        piece.id(), piece.extent(), transaction.id(), transaction.decision());
             }
-            // The mutations of other pieces lose their documents, but stay in the list so that indexes agree.
-            List<Mutation> mutations = transaction.write().mutations().stream()
-                    .map(mutation -> piece.extent().overlaps(mutation.getInterval())
-                            ? mutation
-                            : new Mutation(Mutation.Kind.CHECK, mutation.position(), new byte[0], Mutation.ANY_VERSION))
+            // The mutations of other pieces become a placeholder that the piece skips, so that indexes agree.
+            Mutation placeholder =
+                    new Mutation(Mutation.Kind.CHECK, transaction.id().root(), new byte[0], Mutation.ANY_VERSION);
+            List<List<Mutation>> writes = transaction.getMutations().stream()
+                    .map(mutations -> mutations.stream()
+                            .map(mutation -> piece.extent().overlaps(mutation.getInterval()) ? mutation : placeholder)
+                            .toList())
                     .toList();
-            return new PieceRequest.PreparePiece(piece.id(), piece.extent(), transaction.id(), mutations);
+            return new PieceRequest.PreparePiece(piece.id(), piece.extent(), transaction.id(), writes);
         }
 
         private void onResponses(List<Response> responses) {
@@ -128,7 +131,9 @@ final class TransactionCoordinator {
             } else if (transaction.isDecided()) {
                 proposeCommand(new Command.ForgetTransaction(transaction.id()));
             } else {
-                context.counters().increment(Counter.CROSS_ARC_WRITES);
+                context.counters()
+                        .add(Counter.CROSS_ARC_WRITES, transaction.writes().size());
+                context.counters().increment(Counter.CROSS_ARC_TRANSACTIONS);
                 proposeCommand(new Command.DecideTransaction(
                         transaction.id(), context.scheduler().getWallClockMillis(), vote));
             }

@@ -270,8 +270,7 @@ public final class ArcReplica {
 
     void onApplied(Entry entry, @Nullable Command command, Outcome outcome, List<ArcState> pieces) {
         ArcStateMachine applied = Objects.requireNonNull(machine);
-        boolean isPlainWrite =
-                command instanceof Command.ApplyWrite apply && !apply.write().isCrossArc();
+        boolean isPlainWrite = command instanceof Command.ApplyWrite;
         if (!isPlainWrite) {
             // Reads on the followers wait for these entries, so their commit is announced at once.
             List.copyOf(raft.getFollowerIds()).forEach(raft::contactFollower);

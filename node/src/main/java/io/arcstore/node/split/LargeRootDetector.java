@@ -117,7 +117,8 @@ final class LargeRootDetector {
         }
         SizeLimit limit = summary.sizeLimit;
         double growth = scanned.estimateGrowth(summary.getExcessBytes(report));
-        double fillGrowth = limit.computeFillRatio(report.getUsage()) - limit.computeFillRatio(scanned.survey.arcUsage());
+        double fillGrowth =
+                limit.computeFillRatio(report.getUsage()) - limit.computeFillRatio(scanned.survey.arcUsage());
         double rootFillRatio = limit.computeFillRatio(scanned.survey.rootUsage());
         return growth > 2
                 || growth < 0.5

@@ -64,7 +64,11 @@ final class SizeScan {
     SurveyResponse.SizeSurvey createSurvey() {
         Position root = largest == null ? null : PositionSamples.getRoot(largest, rootDepths);
         return new SurveyResponse.SizeSurvey(
-                arc, arcUsage, root, largestUsage, root == null ? List.of() : PositionSamples.filterSubtree(sample, root));
+                arc,
+                arcUsage,
+                root,
+                largestUsage,
+                root == null ? List.of() : PositionSamples.filterSubtree(sample, root));
     }
 
     private void countDocument(Position position, Usage usage) {

@@ -130,13 +130,16 @@ public final class ArcStateMachine {
     /** Adds what {@code command} depends on to {@code workingSet}. */
     public void collectDependencies(Command command, WorkingSet workingSet) {
         if (command instanceof ApplyWrite apply) {
-            workingSet.require(
-                    apply.write().isCrossArc() ? List.of() : apply.write().mutations(), arc.extent());
+            workingSet.require(apply.write().mutations(), arc.extent());
         } else if (command instanceof PrepareTransaction prepare) {
-            workingSet.require(prepare.mutations(), arc.extent());
+            workingSet.require(prepare.writes().stream().flatMap(List::stream).toList(), arc.extent());
         } else if (command instanceof DecideTransaction) {
             Transactions.Coordinated open = getTransactions().coordinated();
-            workingSet.require(open == null ? List.of() : open.write().mutations(), arc.extent());
+            workingSet.require(
+                    open == null
+                            ? List.of()
+                            : open.getMutations().stream().flatMap(List::stream).toList(),
+                    arc.extent());
         } else if (command instanceof SplitArc splitArc
                 && splitArc.split() instanceof Split.StripeSplit split
                 && !SplitExtents.getStripedCollection(arc.extent(), split).isEmpty()) {
@@ -159,6 +162,7 @@ public final class ArcStateMachine {
                 case ApplyWrite apply -> applyWrite(apply, workingSet);
                 case SetFence setFence -> applyFence(setFence.fence());
                 case SplitArc splitArc -> applySplit(splitArc.split(), entry.term(), workingSet, pieceConsumer);
+                case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);
                 case PrepareTransaction prepare -> transactionRules.prepare(prepare, workingSet);
                 case DecideTransaction decide -> transactionRules.decide(decide, workingSet);
                 case FinishTransaction finish -> transactionRules.finish(finish, workingSet);
@@ -270,22 +274,9 @@ public final class ArcStateMachine {
         counters.add(Counter.APPLIED_WRITES, arc.id() == Arc.CONTROLLER_ID ? 0 : effects.size());
     }
 
-    /** Applies the effects unless {@code vote} has a failure, and records the result of the write either way. */
-    Outcome completeWrite(RequestId id, long timeMillis, Vote vote, List<Mutation> effects, WorkingSet workingSet) {
-        Vote.Failure failure = vote.failure();
-        if (failure == null) {
-            applyEffects(effects, vote.lastVersion() + 1, workingSet);
-        }
-        return recordResult(
-                id,
-                timeMillis,
-                failure == null
-                        ? new Outcome.Applied(lastVersion)
-                        : new Outcome.Refused(failure.code(), failure.message(), true));
-    }
-
-    private Outcome applyWrite(ApplyWrite apply, WorkingSet workingSet) {
-        Request.Write write = apply.write();
+    /** Returns the outcome of a logged write that cannot be evaluated now, or null. */
+    @Nullable
+    Outcome admitWrite(Request.Write write, long timeMillis) {
         Outcome screened = screenWrite(write);
         if (screened != null) {
             return screened;
@@ -293,23 +284,29 @@ public final class ArcStateMachine {
         if (isBlocked(write)) {
             return new Outcome.Blocked();
         }
-        if (arc.fence().isClosed()) {
-            // Recorded, so that a delayed attempt of the same write is refused even after resume.
-            return recordResult(write.id(), apply.timeMillis(), createDrainingRefusal());
-        }
-        if (write.isCrossArc()) {
-            return transactionRules.begin(write, appliedIndex + 1);
-        }
-        Evaluation evaluation = MutationEvaluator.evaluate(write.mutations(), arc.extent(), workingSet);
-        return completeWrite(
-                write.id(),
-                apply.timeMillis(),
-                new Vote(lastVersion, evaluation.failure()),
-                evaluation.effects(),
-                workingSet);
+        // Recorded, so that a delayed attempt of the same write is refused even after resume.
+        return arc.fence().isClosed() ? recordResult(write.id(), timeMillis, createDrainingRefusal()) : null;
     }
 
-    private Outcome recordResult(RequestId id, long timeMillis, Outcome outcome) {
+    private Outcome applyWrite(ApplyWrite apply, WorkingSet workingSet) {
+        Request.Write write = apply.write();
+        Outcome early = admitWrite(write, apply.timeMillis());
+        if (early != null) {
+            return early;
+        }
+        Evaluation evaluation = MutationEvaluator.evaluate(List.of(write.mutations()), arc.extent(), workingSet);
+        if (evaluation.failure() != null) {
+            return recordFailure(write.id(), apply.timeMillis(), evaluation.failure());
+        }
+        applyEffects(evaluation.effects().getFirst(), lastVersion + 1, workingSet);
+        return recordResult(write.id(), apply.timeMillis(), new Outcome.Applied(lastVersion));
+    }
+
+    Outcome recordFailure(RequestId id, long timeMillis, Vote.Failure failure) {
+        return recordResult(id, timeMillis, new Outcome.Refused(failure.code(), failure.message(), true));
+    }
+
+    Outcome recordResult(RequestId id, long timeMillis, Outcome outcome) {
         results.add(id, appliedIndex + 1, timeMillis, outcome);
         return outcome;
     }

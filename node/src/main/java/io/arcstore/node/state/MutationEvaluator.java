@@ -25,12 +25,12 @@ final class MutationEvaluator {
     private final WorkingSet workingSet;
     private final NavigableMap<Position, Document> pendingDocuments = new TreeMap<>();
     private final List<Interval> deletedSubtrees = new ArrayList<>();
-    private final List<Mutation> effects = new ArrayList<>();
+    private final List<List<Mutation>> effects = new ArrayList<>();
     private final boolean isOnLoop;
     private long patchedBytes;
 
-    /** {@code effects} are the puts and deletes to apply in order; none after a failure. */
-    record Evaluation(List<Mutation> effects, Vote.@Nullable Failure failure) {}
+    /** {@code effects} are the puts and deletes of each write before the one that fails. */
+    record Evaluation(List<List<Mutation>> effects, Vote.@Nullable Failure failure) {}
 
     /**
      * Thrown when the working set omits a document that a patch needs, for lack of memory, or when the evaluation has been
@@ -45,39 +45,49 @@ final class MutationEvaluator {
         this.workingSet = workingSet;
     }
 
-    /** Evaluates the parts of {@code mutations} that lie in {@code extent}. */
-    static Evaluation evaluate(List<Mutation> mutations, Extent extent, WorkingSet workingSet) {
+    /** Evaluates the parts of {@code writes} that lie in {@code extent}. Each sees the effects of the earlier ones. */
+    static Evaluation evaluate(List<List<Mutation>> writes, Extent extent, WorkingSet workingSet) {
         Evaluation precomputed = workingSet.takeEvaluation();
         if (precomputed != null) {
             return precomputed;
         }
         try {
-            return evaluateWith(new MutationEvaluator(workingSet, true), mutations, extent);
+            return evaluateWith(new MutationEvaluator(workingSet, true), writes, extent);
         } catch (DocumentNotLoadedException incomplete) {
             if (workingSet.isOverPatchBudget()) {
                 workingSet.deferEvaluation(
-                        () -> evaluateWith(new MutationEvaluator(workingSet, false), mutations, extent));
+                        () -> evaluateWith(new MutationEvaluator(workingSet, false), writes, extent));
             }
             throw incomplete;
         }
     }
 
-    private static Evaluation evaluateWith(MutationEvaluator evaluator, List<Mutation> mutations, Extent extent) {
-        for (int index = 0; index < mutations.size(); index++) {
-            Mutation mutation = mutations.get(index);
-            try {
-                if (extent.contains(mutation.position())) {
-                    evaluator.checkCondition(mutation);
-                    evaluator.addEffect(mutation);
-                } else if (mutation.kind() == Mutation.Kind.DELETE_SUBTREE && extent.overlaps(mutation.getInterval())) {
-                    evaluator.addEffect(mutation);
+    private static Evaluation evaluateWith(MutationEvaluator evaluator, List<List<Mutation>> writes, Extent extent) {
+        int mutationIndex = 0;
+        for (List<Mutation> mutations : writes) {
+            evaluator.effects.add(new ArrayList<>());
+            for (Mutation mutation : mutations) {
+                try {
+                    evaluator.evaluateMutation(mutation, extent);
+                } catch (ArcstoreException failure) {
+                    String message = describePosition(mutation.position()) + " " + failure.getMessage();
+                    evaluator.effects.removeLast();
+                    return new Evaluation(
+                            evaluator.effects, new Vote.Failure(mutationIndex, failure.getCode(), message));
                 }
-            } catch (ArcstoreException failure) {
-                String message = describePosition(mutation.position()) + " " + failure.getMessage();
-                return new Evaluation(List.of(), new Vote.Failure(index, failure.getCode(), message));
+                mutationIndex++;
             }
         }
         return new Evaluation(evaluator.effects, null);
+    }
+
+    private void evaluateMutation(Mutation mutation, Extent extent) {
+        if (extent.contains(mutation.position())) {
+            checkCondition(mutation);
+            addEffect(mutation);
+        } else if (mutation.kind() == Mutation.Kind.DELETE_SUBTREE && extent.overlaps(mutation.getInterval())) {
+            addEffect(mutation);
+        }
     }
 
     private void checkCondition(Mutation mutation) {
@@ -97,18 +107,18 @@ final class MutationEvaluator {
         switch (mutation.kind()) {
             case PUT -> {
                 pendingDocuments.put(position, new Document(PENDING_VERSION, mutation.json()));
-                effects.add(mutation);
+                effects.getLast().add(mutation);
             }
             case PATCH ->
                 addEffect(new Mutation(Mutation.Kind.PUT, position, applyPatch(mutation), Mutation.ANY_VERSION));
             case DELETE -> {
                 pendingDocuments.put(position, Document.of(null));
-                effects.add(mutation);
+                effects.getLast().add(mutation);
             }
             case DELETE_SUBTREE -> {
                 pendingDocuments.subMap(position, position.getSubtreeEnd()).clear();
                 deletedSubtrees.add(mutation.getInterval());
-                effects.add(mutation);
+                effects.getLast().add(mutation);
             }
             case CHECK -> {}
         }

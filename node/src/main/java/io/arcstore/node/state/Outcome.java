@@ -3,6 +3,7 @@ package io.arcstore.node.state;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Vote;
+import java.util.List;
 
 /** What the proposer of a command learns. */
 public sealed interface Outcome {
@@ -14,6 +15,9 @@ public sealed interface Outcome {
 
     /** The command has no result yet because a transaction is open, perhaps its own. It can be proposed again later. */
     record Blocked() implements Outcome {}
+
+    /** The outcome of each write of a {@link Command.BeginTransaction}. */
+    record PerWrite(List<Outcome> outcomes) implements Outcome {}
 
     /** The participant is prepared. */
     record Voted(Vote vote) implements Outcome {}

@@ -74,9 +74,9 @@ public final class RecordedResults {
             when FAILURE_CODES.contains(refused.code()) -> -1L - FAILURE_CODES.indexOf(refused.code());
             default -> throw new IllegalArgumentException("cannot record " + outcome);
         };
-        byRequestId.evictResults(timeMillis, maxCount - 1);
+        byRequestId.evictResults(timeMillis, maxCount - 1, index);
         byRequestId.appendResult(id.clientId(), id.sequence(), index, timeMillis, result);
-        byKey.evictResults(timeMillis, Integer.MAX_VALUE);
+        byKey.evictResults(timeMillis, Integer.MAX_VALUE, index);
         if (id.key() != null && outcome instanceof Outcome.Applied) {
             byKey.appendResult(id.key().keyHash(), id.key().requestHash(), index, timeMillis, result);
         }

@@ -86,9 +86,17 @@ final class ResultRing {
         return firstNumber < nextNumber && timeMillis - getField(firstNumber, TIME_MILLIS) > kind.retentionMillis;
     }
 
-    /** Evicts the results that have expired at {@code timeMillis}, and the oldest ones above {@code maxCount}. */
-    void evictResults(long timeMillis, int maxCount) {
-        while (getCount() > maxCount || hasExpiredResult(timeMillis)) {
+    /**
+     * Evicts the results that have expired at {@code timeMillis}, and the oldest ones above {@code maxCount}. The results
+     * of one log index are evicted together, and those of {@code currentIndex} stay, so that the evicted index alone
+     * tells which results a reloaded ring holds.
+     */
+    void evictResults(long timeMillis, int maxCount, long currentIndex) {
+        while (getCount() > 0
+                && getField(firstNumber, INDEX) != currentIndex
+                && (getCount() > maxCount
+                        || hasExpiredResult(timeMillis)
+                        || getField(firstNumber, INDEX) == evictedIndex)) {
             evictedIndex = getField(firstNumber, INDEX);
             numbersByHash.remove(hashId(getField(firstNumber, ID_HIGH), getField(firstNumber, ID_LOW)), firstNumber);
             firstNumber++;

@@ -9,10 +9,16 @@ import io.arcstore.node.state.Command.PrepareTransaction;
 import io.arcstore.node.state.MutationEvaluator.Evaluation;
 import io.arcstore.node.state.Transactions.Coordinated;
 import io.arcstore.node.state.Transactions.Prepared;
+import io.arcstore.protocol.Decision;
+import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.TransactionId;
 import io.arcstore.protocol.Vote;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * forgets. The write takes effect at the decision: the other pieces are locked from before it until they have applied
  * their parts. Each step is idempotent and is in a log, so a new leader of the home arc continues where the last one
  * stopped. An arc neither splits nor changes its fence while it takes part.
+ *
+ * <p>A transaction carries a sequence of writes, which every arc evaluates in order. Those before the first failure on
+ * any arc commit. A failure is recorded only for the first write; a later one stays without a result, as do the writes
+ * after it, and is proposed again.
  */
 final class TransactionRules {
     private final ArcStateMachine machine;
@@ -36,9 +46,26 @@ final class TransactionRules {
         return transactions;
     }
 
-    Outcome begin(Request.Write write, long index) {
-        setCoordinated(new Coordinated(new TransactionId(write.root(), index), write, false, 0));
-        return new Outcome.Blocked();
+    Outcome begin(Command.BeginTransaction begin, long index) {
+        List<Outcome> outcomes = new ArrayList<>();
+        List<Request.Write> members = new ArrayList<>();
+        Set<RequestId> memberIds = new HashSet<>();
+        Set<Long> memberKeys = new HashSet<>();
+        for (Request.Write write : begin.writes()) {
+            Outcome early = machine.admitWrite(write, begin.timeMillis());
+            RequestId id = write.id();
+            // A second attempt of a member waits for the result of the first.
+            if (early == null
+                    && memberIds.add(id)
+                    && (id.key() == null || memberKeys.add(id.key().keyHash()))) {
+                members.add(write);
+            }
+            outcomes.add(early == null ? new Outcome.Blocked() : early);
+        }
+        if (!members.isEmpty()) {
+            setCoordinated(new Coordinated(new TransactionId(members.getFirst().root(), index), members, null));
+        }
+        return new Outcome.PerWrite(outcomes);
     }
 
     Outcome prepare(PrepareTransaction prepare, WorkingSet workingSet) {
@@ -61,7 +88,7 @@ final class TransactionRules {
                                 -1,
                                 ErrorCode.DRAINING,
                                 machine.createDrainingRefusal().message()))
-                : MutationEvaluator.evaluate(prepare.mutations(), arc.extent(), workingSet);
+                : MutationEvaluator.evaluate(prepare.writes(), arc.extent(), workingSet);
         Vote vote = new Vote(machine.getLastVersion(), evaluation.failure());
         transactions = new Transactions(
                 transactions.coordinated(),
@@ -75,14 +102,21 @@ final class TransactionRules {
         if (open == null || !open.id().equals(decide.id()) || open.isDecided()) {
             return new Outcome.Completed();
         }
-        Evaluation evaluation = MutationEvaluator.evaluate(
-                open.write().mutations(), machine.getArc().extent(), workingSet);
+        Evaluation evaluation =
+                MutationEvaluator.evaluate(open.getMutations(), machine.getArc().extent(), workingSet);
         Vote vote = decide.vote().combine(new Vote(machine.getLastVersion(), evaluation.failure()));
-        Outcome outcome =
-                machine.completeWrite(open.write().id(), decide.timeMillis(), vote, evaluation.effects(), workingSet);
-        setCoordinated(new Coordinated(
-                open.id(), open.write(), true, outcome instanceof Outcome.Applied applied ? applied.version() : 0));
-        return outcome;
+        Decision decision = new Decision(countValidWrites(open.writes(), vote.failure()), vote.lastVersion() + 1);
+        applyCommitted(evaluation.effects(), decision, workingSet);
+        for (int index = 0; index < open.writes().size(); index++) {
+            RequestId id = open.writes().get(index).id();
+            if (index < decision.committedCount()) {
+                machine.recordResult(id, decide.timeMillis(), new Outcome.Applied(decision.firstVersion() + index));
+            } else if (vote.failure() != null && (index == 0 || vote.failure().mutationIndex() < 0)) {
+                machine.recordFailure(id, decide.timeMillis(), vote.failure());
+            }
+        }
+        setCoordinated(new Coordinated(open.id(), open.writes(), decision));
+        return new Outcome.Completed();
     }
 
     Outcome finish(FinishTransaction finish, WorkingSet workingSet) {
@@ -96,8 +130,8 @@ final class TransactionRules {
         if (prepared != null && !prepared.id().equals(finish.id())) {
             return new Outcome.Completed();
         }
-        if (prepared != null && finish.version() != 0) {
-            machine.applyEffects(prepared.effects(), finish.version(), workingSet);
+        if (prepared != null) {
+            applyCommitted(prepared.effects(), finish.decision(), workingSet);
         }
         transactions = new Transactions(transactions.coordinated(), null, finish.id());
         return new Outcome.Completed();
@@ -109,6 +143,23 @@ final class TransactionRules {
             setCoordinated(null);
         }
         return new Outcome.Completed();
+    }
+
+    private void applyCommitted(List<List<Mutation>> effects, Decision decision, WorkingSet workingSet) {
+        for (int index = 0; index < decision.committedCount(); index++) {
+            machine.applyEffects(effects.get(index), decision.firstVersion() + index, workingSet);
+        }
+    }
+
+    private static int countValidWrites(List<Request.Write> writes, Vote.@Nullable Failure failure) {
+        int mutationCount = 0;
+        for (int index = 0; index < writes.size(); index++) {
+            mutationCount += writes.get(index).mutations().size();
+            if (failure != null && failure.mutationIndex() < mutationCount) {
+                return index;
+            }
+        }
+        return writes.size();
     }
 
     /** The coordinator must also reach the pieces that were split from this arc. */

@@ -1,5 +1,6 @@
 package io.arcstore.node.state;
 
+import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.TransactionId;
@@ -21,11 +22,22 @@ public record Transactions(
         @Nullable TransactionId lastFinished) {
     public static final Transactions NONE = new Transactions(null, null, null);
 
-    /** A transaction on its home arc. Once it is decided, {@code version} is that of its documents, or 0 if it aborted. */
-    public record Coordinated(TransactionId id, Request.Write write, boolean isDecided, long version) {}
+    /** A transaction on its home arc. Its {@code writes} take effect in order, each atomically. */
+    public record Coordinated(
+            TransactionId id,
+            List<Request.Write> writes,
+            @Nullable Decision decision) {
+        public boolean isDecided() {
+            return decision != null;
+        }
 
-    /** A transaction on a participant. {@code effects} are unconditional puts and deletes. */
-    public record Prepared(TransactionId id, Vote vote, List<Mutation> effects) {}
+        public List<List<Mutation>> getMutations() {
+            return writes.stream().map(Request.Write::mutations).toList();
+        }
+    }
+
+    /** A transaction on a participant. {@code effects} are the unconditional puts and deletes of each valid write. */
+    public record Prepared(TransactionId id, Vote vote, List<List<Mutation>> effects) {}
 
     public boolean isOpen() {
         return coordinated != null || prepared != null;

@@ -33,11 +33,13 @@ public final class WriteService {
     private final NodeContext context;
     private final ReplicaSet replicas;
     private final Refusals refusals;
+    private final TransactionGroups groups;
     private final KeyAdmission keyAdmission;
 
     public WriteService(NodeContext context, ReplicaSet replicas) {
         this.context = context;
         this.replicas = replicas;
+        this.groups = new TransactionGroups(context.scheduler());
         this.refusals = new Refusals(context, replicas);
         this.keyAdmission = new KeyAdmission(context, replicas);
     }
@@ -62,13 +64,13 @@ public final class WriteService {
         }
     }
 
-    private final class PendingWrite {
+    private final class PendingWrite implements TransactionGroups.Candidate {
         private final ArcReplica replica;
         private final Request.Write write;
         private final Consumer<Response> responder;
         private final long deadlineNanos = context.getNanos() + WAIT_NANOS;
-        /** Whether this attempt may have opened a transaction, after which no refusal may claim that it had no effect. */
-        private boolean mayHaveStarted;
+        /** Above 0, this attempt may be in a transaction, so no refusal may claim that it had no effect. */
+        private int proposalCount;
 
         PendingWrite(ArcReplica replica, Request.Write write, Consumer<Response> responder) {
             this.replica = replica;
@@ -93,10 +95,10 @@ public final class WriteService {
             // The applied state can be behind the log, so of a retry it proves only a recorded result.
             Outcome early = write.isRetry() ? machine.getResults().find(write.id()) : machine.screenWrite(write);
             if (early != null) {
-                respond(early);
+                onOutcome(early);
             } else if (mustWait()) {
                 awaitAdmission();
-            } else if (!write.isRetry() && !mayHaveStarted && isFenced(machine)) {
+            } else if (!write.isRetry() && proposalCount == 0 && isFenced(machine)) {
                 refuse(ErrorCode.DRAINING, machine.createDrainingRefusal().message());
             } else if (addsData() && isAnyDiskFull(machine.getArc())) {
                 refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
@@ -106,12 +108,34 @@ public final class WriteService {
                         "arc " + write.arcId() + " holds "
                                 + machine.getResults().getKeyCount()
                                 + " unexpired idempotency keys, and has no memory for more");
+            } else if (write.isCrossArc()) {
+                groups.addCandidate(replica, this);
             } else {
                 replica.propose(
                         write.root().getRootHash(),
                         new Command.ApplyWrite(context.scheduler().getWallClockMillis(), write),
-                        this::respond);
+                        this::onOutcome);
             }
+        }
+
+        @Override
+        public Request.Write getWrite() {
+            return write;
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return deadlineNanos;
+        }
+
+        @Override
+        public int getProposalCount() {
+            return proposalCount;
+        }
+
+        @Override
+        public void onPostponed() {
+            awaitAdmission();
         }
 
         private void awaitAdmission() {
@@ -142,7 +166,7 @@ public final class WriteService {
                     || machine.isBlocked(write)
                     || write.arcEpoch() > arc.getEpoch()
                     || (isFencePending && arc.fence().isClosed())
-                    || (write.isCrossArc() && (isFencePending || isSplitPending));
+                    || (write.isCrossArc() && (isFencePending || isSplitPending || groups.isProposing(replica)));
         }
 
         private boolean isFenced(ArcStateMachine machine) {
@@ -173,10 +197,11 @@ public final class WriteService {
         }
 
         private void refuse(ErrorCode code, String message) {
-            respond(new Outcome.Refused(code, message, false));
+            onOutcome(new Outcome.Refused(code, message, false));
         }
 
-        private void respond(Outcome outcome) {
+        @Override
+        public void onOutcome(Outcome outcome) {
             switch (outcome) {
                 case Outcome.Applied applied -> {
                     ArcStateMachine machine = replica.findMachine();
@@ -186,7 +211,7 @@ public final class WriteService {
                             applied.version()));
                 }
                 case Outcome.Refused refused -> {
-                    boolean isUnknown = mayHaveStarted && !refused.isFinal();
+                    boolean isUnknown = proposalCount > 0 && !refused.isFinal();
                     responder.accept(refusals.create(
                             write.arcId(),
                             write.root(),
@@ -195,7 +220,7 @@ public final class WriteService {
                                     : refused));
                 }
                 case Outcome.Blocked blocked -> {
-                    mayHaveStarted |= write.isCrossArc();
+                    proposalCount += write.isCrossArc() ? 1 : 0;
                     awaitAdmission();
                 }
                 default -> throw new IllegalStateException("write " + write.id() + " has the outcome " + outcome);

@@ -28,6 +28,7 @@ class SimulationTest {
             "node_cross_arc_reads",
             "node_cross_arc_writes",
             "node_cross_arc_read_conflicts",
+            "fault_at_BeginTransaction",
             "fault_at_PrepareTransaction",
             "fault_at_DecideTransaction",
             "fault_at_FinishTransaction",

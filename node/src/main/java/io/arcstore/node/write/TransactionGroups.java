@@ -1,0 +1,116 @@
+package io.arcstore.node.write;
+
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Proposes the cross-arc writes that wait on a home arc as one transaction, oldest first. A root runs one transaction
+ * at a time, so its throughput grows with the size of these groups.
+ */
+final class TransactionGroups {
+    private static final int MAX_GROUP_WRITES = 512;
+    /** Only a single write may be larger. The limit keeps the time for which the pieces are locked short. */
+    private static final long MAX_GROUP_BYTES = 1 << 20;
+
+    private final Scheduler scheduler;
+    private final Map<ArcReplica, Group> groups = new HashMap<>();
+
+    /** A write that is ready to be proposed. Exactly one of its two callbacks runs. */
+    interface Candidate {
+        Request.Write getWrite();
+
+        long getDeadlineNanos();
+
+        /** Returns how often the write has been proposed without a result. */
+        int getProposalCount();
+
+        void onOutcome(Outcome outcome);
+
+        /** The write was not proposed. */
+        void onPostponed();
+    }
+
+    private static final class Group {
+        final List<Candidate> candidates = new ArrayList<>();
+        boolean isProposed;
+    }
+
+    TransactionGroups(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Returns whether a group is in the log but not applied. No candidate may be added until it is. */
+    boolean isProposing(ArcReplica replica) {
+        Group group = groups.get(replica);
+        return group != null && group.isProposed;
+    }
+
+    void addCandidate(ArcReplica replica, Candidate candidate) {
+        Group group = groups.computeIfAbsent(replica, _ -> new Group());
+        if (group.candidates.isEmpty()) {
+            scheduler.defer(() -> proposeGroup(replica, group));
+        }
+        group.candidates.add(candidate);
+    }
+
+    private void proposeGroup(ArcReplica replica, Group group) {
+        List<Candidate> candidates = group.candidates;
+        long nowNanos = scheduler.getNanos();
+        candidates.sort(Comparator.comparingLong(candidate -> candidate.getDeadlineNanos() - nowNanos));
+        List<Candidate> members = candidates.subList(0, replica.getRaft().canPropose() ? countMembers(candidates) : 0);
+        if (members.isEmpty()) {
+            groups.remove(replica);
+        } else {
+            group.isProposed = true;
+            List<Request.Write> writes =
+                    members.stream().map(Candidate::getWrite).toList();
+            Command begin = new Command.BeginTransaction(scheduler.getWallClockMillis(), writes);
+            replica.propose(writes.getFirst().root().getRootHash(), begin, outcome -> {
+                groups.remove(replica);
+                for (int index = 0; index < members.size(); index++) {
+                    members.get(index)
+                            .onOutcome(
+                                    outcome instanceof Outcome.PerWrite each
+                                            ? each.outcomes().get(index)
+                                            : outcome);
+                }
+            });
+        }
+        candidates.subList(members.size(), candidates.size()).forEach(Candidate::onPostponed);
+    }
+
+    /** A group ends at its first failed write, so groups shrink while their writes have to be proposed repeatedly. */
+    private static int countMembers(List<Candidate> candidates) {
+        Candidate first = candidates.getFirst();
+        int maxCount =
+                Math.min(candidates.size(), MAX_GROUP_WRITES >> Math.min(first.getProposalCount(), Integer.SIZE - 1));
+        long byteCount = countBytes(first.getWrite());
+        int count = 1;
+        for (; count < maxCount; count++) {
+            Request.Write write = candidates.get(count).getWrite();
+            byteCount += countBytes(write);
+            if (byteCount > MAX_GROUP_BYTES
+                    || !write.root().equals(first.getWrite().root())) {
+                break;
+            }
+        }
+        return count;
+    }
+
+    private static long countBytes(Request.Write write) {
+        long byteCount = 0;
+        for (Mutation mutation : write.mutations()) {
+            byteCount += mutation.position().bytes().length + mutation.json().length;
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,111 @@
+package io.arcstore.verification.simulation;
+
+import java.util.Collections;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
+import io.arcstore.verification.simulation.environment.Environment;
+import io.arcstore.model.ErrorCode;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import io.arcstore.verification.history.SubringQuery;
+import org.junit.jupiter.api.Test;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.Reply;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import io.arcstore.verification.simulation.checks.ClusterChecker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+
+import io.arcstore.verification.history.Mutation;
+
+/** Concurrent writes that span the pieces of one root, and therefore share transactions. */
+class TransactionGroupTest {
+    private static final String SELLER = "sellers/7";
+    private static final String SUMMARY = SELLER + "/summary";
+
+    @Test
+    void concurrentBatchesShareTransactionsAndKeepTheirOwnVersions() {
+        SimulatedCluster cluster = startSplitCluster(1);
+        SimulatedClient client = cluster.createClient();
+        long startIndex = getHomeLogIndex(cluster);
+
+        List<Reply<Long>> replies = IntStream.range(0, 200)
+                .mapToObj(id -> client.write(List.of(createOrder(id), Mutation.put(SUMMARY, Integer.toString(id)))))
+                .toList();
+
+        List<Long> versions = replies.stream().map(Reply::awaitValue).toList();
+        assertThat(versions).doesNotHaveDuplicates();
+        assertThat(client.awaitJson(SUMMARY)).isEqualTo(Integer.toString(versions.indexOf(Collections.max(versions))));
+        assertThat(getHomeLogIndex(cluster) - startIndex).isLessThan(60);
+    }
+
+    @Test
+    void failedConditionAbortsOnlyItsOwnBatch() {
+        SimulatedCluster cluster = startSplitCluster(1);
+        SimulatedClient client = cluster.createClient();
+
+        List<Reply<Long>> replies = IntStream.range(0, 60)
+                .mapToObj(id -> client.write(List.of(createOrder(id), id % 3 == 0 ? Mutation.put(SUMMARY, "0").withIfAbsent() : Mutation.put(SUMMARY, "1"))))
+                .toList();
+
+        for (int id = 0; id < replies.size(); id++) {
+            boolean isRefused = id % 3 == 0;
+            assertThat(replies.get(id).awaitCompletion().findErrorCode()).isEqualTo(isRefused ? ErrorCode.CONDITION_FAILED : null);
+            assertThat(client.awaitJson(createOrder(id).coordinate())).isEqualTo(isRefused ? null : Integer.toString(id));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void groupsStayLinearizableWhenALeaderLosesPower(long seed) {
+        SimulatedCluster cluster = startSplitCluster(seed);
+        ClusterChecker checker = ClusterChecker.attachTo(cluster);
+        SimulatedClient client = cluster.createClient();
+        Random random = new Random(seed);
+
+        for (int round = 0; round < 10; round++) {
+            SimulatedNode leader = cluster.getNode(findLeader(cluster, random.nextBoolean() ? SELLER : SUMMARY));
+            List<Reply<?>> replies = new ArrayList<>();
+            for (int index = 0; index < 6; index++) {
+                String value = Integer.toString(100 * round + index);
+                Mutation insert = Mutation.put(SELLER + "/orders/" + (4 * round + random.nextInt(4)), value).withIfAbsent();
+                replies.add(client.write(List.of(Mutation.patch(SUMMARY, "{\"field" + index + "\":" + value + "}"), insert, Mutation.put(SELLER + "/billing", value))));
+            }
+            cluster.runFor(random.nextLong(20 * MILLISECOND));
+            replies.add(client.read(List.of(SubringQuery.ofDescendants(SELLER, 2, 100, false))));
+            leader.cutPower();
+            leader.start();
+            replies.forEach(Reply::awaitCompletion);
+            checker.awaitConvergence();
+        }
+
+        checker.checkDocuments(List.of(SELLER));
+        checker.checkHistory();
+    }
+
+    private static SimulatedCluster startSplitCluster(long seed) {
+        SimulatedCluster cluster = SimulatedCluster.start(Environment.create(seed, null), ClusterConfig.of(6, 2));
+        cluster.createClient().put(SUMMARY, "{}").awaitValue();
+        cluster.getOperator().orderStripeSplit(SELLER + "/orders", 2).awaitValue();
+        cluster.awaitHealthy();
+        return cluster;
+    }
+
+    private static Mutation createOrder(int id) {
+        return Mutation.put(SELLER + "/orders/" + id, Integer.toString(id));
+    }
+
+    private static String findLeader(SimulatedCluster cluster, String coordinate) {
+        return cluster.getInspector().findLeader(cluster.getInspector().getArc(coordinate).id());
+    }
+
+    private static long getHomeLogIndex(SimulatedCluster cluster) {
+        long arcId = cluster.getInspector().getArc(SELLER).id();
+        return cluster.getInspector().findReplica(findLeader(cluster, SELLER), arcId).getRaft().getLog().getLastIndex();
+    }
+}
