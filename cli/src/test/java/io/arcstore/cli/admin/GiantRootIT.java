@@ -1,22 +1,22 @@
 package io.arcstore.cli.admin;
 
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import io.arcstore.client.ArcstoreClient;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import io.arcstore.routing.Subring;
-import java.util.function.Function;
-import io.arcstore.model.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.cli.TestCluster;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.Limits;
 import io.arcstore.routing.Operation;
+import io.arcstore.routing.Subring;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Splits inside roots, on four processes. One replica per arc keeps a million documents cheap. */
 class GiantRootIT {
@@ -44,13 +44,20 @@ class GiantRootIT {
         writeOrders("sellers/7", 0, childCount, coordinate -> Operation.put(coordinate, JSON));
         TestCluster.waitUntil("sellers/7 is on several nodes", () -> countNodes("sellers/7") > 1);
         assertThat(client.locate("sellers/70").arcs()).hasSize(1);
-        TestCluster.waitUntil("status ranks sellers/7 first", () -> cluster.run("status").requireSuccess().matches("(?s).*LARGEST ROOT[A-Z ]*\\nsellers/7 +1150000 .*"));
+        TestCluster.waitUntil(
+                "status ranks sellers/7 first",
+                () -> cluster.run("status")
+                        .requireSuccess()
+                        .matches("(?s).*LARGEST ROOT[A-Z ]*\\nsellers/7 +1150000 .*"));
 
         writeOrders("sellers/7", 5, childCount - 5, Operation::delete);
 
-        List<Integer> expectedIds = IntStream.concat(IntStream.range(0, 5), IntStream.range(childCount - 5, childCount)).boxed().toList();
+        List<Integer> expectedIds = IntStream.concat(IntStream.range(0, 5), IntStream.range(childCount - 5, childCount))
+                .boxed()
+                .toList();
         assertThat(readIds("sellers/7", Subring.of("orders").withLimit(10))).isEqualTo(expectedIds);
-        assertThat(readIds("sellers/7", Subring.of("orders").withLimit(10).withDescendingOrder())).isEqualTo(expectedIds.reversed());
+        assertThat(readIds("sellers/7", Subring.of("orders").withLimit(10).withDescendingOrder()))
+                .isEqualTo(expectedIds.reversed());
     }
 
     @Test
@@ -58,12 +65,15 @@ class GiantRootIT {
         writeOrders("sellers/8", 0, 10, coordinate -> Operation.put(coordinate, JSON));
 
         assertThat(cluster.run("split", "sellers/8/orders").requireSuccess()).contains("sellers/8 has 6 pieces");
-        assertThat(cluster.run("split", "sellers/8/orders", "--json").requireSuccess()).contains("\"arc_count\":6");
+        assertThat(cluster.run("split", "sellers/8/orders", "--json").requireSuccess())
+                .contains("\"arc_count\":6");
 
         cluster.run("split", "sellers/8/orders", "--stripes", "8").requireFailure(1, "already has 4 stripes");
-        assertThat(cluster.run("locate", "sellers/8").requireSuccess()).contains("stripe 3/4, starts after sellers/8/orders/9");
+        assertThat(cluster.run("locate", "sellers/8").requireSuccess())
+                .contains("stripe 3/4, starts after sellers/8/orders/9");
         writeOrders("sellers/8", 10, 50, coordinate -> Operation.put(coordinate, JSON));
-        assertThat(readIds("sellers/8", Subring.of("orders"))).isEqualTo(IntStream.range(0, 50).boxed().toList());
+        assertThat(readIds("sellers/8", Subring.of("orders")))
+                .isEqualTo(IntStream.range(0, 50).boxed().toList());
     }
 
     @Test
@@ -74,14 +84,20 @@ class GiantRootIT {
 
         assertThat(client.locate("sellers/9").arcs())
                 .extracting(arc -> String.valueOf(arc.piece().start()))
-                .containsExactly("null", "before sellers/9/orders/25", "before sellers/9/orders/50", "before sellers/9/orders/75");
+                .containsExactly(
+                        "null",
+                        "before sellers/9/orders/25",
+                        "before sellers/9/orders/50",
+                        "before sellers/9/orders/75");
         TestCluster.waitUntil("sellers/9 is on all nodes", () -> countNodes("sellers/9") == 4);
     }
 
     @Test
     void emptyCollectionCanBeCutAtAChildAndThenStriped() {
-        assertThat(cluster.run("split", "sellers/10/orders", "--at", "500").requireSuccess()).contains("has 2 pieces");
-        assertThat(cluster.run("split", "sellers/10/orders", "--stripes", "2").requireSuccess()).contains("has 5 pieces");
+        assertThat(cluster.run("split", "sellers/10/orders", "--at", "500").requireSuccess())
+                .contains("has 2 pieces");
+        assertThat(cluster.run("split", "sellers/10/orders", "--stripes", "2").requireSuccess())
+                .contains("has 5 pieces");
     }
 
     @Test
@@ -103,11 +119,15 @@ class GiantRootIT {
 
     private static List<Integer> readIds(String root, Subring subring) {
         return client.read(root, List.of(subring)).subrings().getFirst().documents().stream()
-                .map(document -> Integer.valueOf(document.getCoordinate().segments().getLast()))
+                .map(document ->
+                        Integer.valueOf(document.getCoordinate().segments().getLast()))
                 .toList();
     }
 
     private static long countNodes(String root) {
-        return client.locate(root).arcs().stream().flatMap(arc -> arc.owners().stream()).distinct().count();
+        return client.locate(root).arcs().stream()
+                .flatMap(arc -> arc.owners().stream())
+                .distinct()
+                .count();
     }
 }

@@ -65,7 +65,7 @@ public final class RootSplitter {
     private static <V, R> List<R> selectTop(
             Map<Position, V> values, ToDoubleFunction<V> score, BiFunction<Position, V, R> factory) {
         return values.entrySet().stream()
-                .filter(entry -> score.applyAsDouble(entry.getValue()) > 0)
+                .filter(entry -> score.applyAsDouble(entry.getValue()) >= 1)
                 .sorted(Map.Entry.comparingByValue(
                         Comparator.comparingDouble(score).reversed()))
                 .limit(LoadSummary.CANDIDATE_COUNT)

@@ -1,27 +1,26 @@
 package io.arcstore.verification.simulation;
 
-import java.util.Collections;
-import io.arcstore.verification.simulation.cluster.SimulatedCluster;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import io.arcstore.verification.simulation.environment.Environment;
-import io.arcstore.model.ErrorCode;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.arcstore.verification.simulation.cluster.SimulatedClient;
-import io.arcstore.verification.simulation.environment.SimulatedNode;
-import io.arcstore.verification.history.SubringQuery;
-import org.junit.jupiter.api.Test;
-import io.arcstore.verification.simulation.cluster.ClusterConfig;
-import io.arcstore.verification.simulation.cluster.Reply;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import io.arcstore.verification.simulation.checks.ClusterChecker;
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
-
+import io.arcstore.model.ErrorCode;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.checks.ClusterChecker;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.Environment;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Concurrent writes that span the pieces of one root, and therefore share transactions. */
 class TransactionGroupTest {
@@ -50,13 +49,17 @@ class TransactionGroupTest {
         SimulatedClient client = cluster.createClient();
 
         List<Reply<Long>> replies = IntStream.range(0, 60)
-                .mapToObj(id -> client.write(List.of(createOrder(id), id % 3 == 0 ? Mutation.put(SUMMARY, "0").withIfAbsent() : Mutation.put(SUMMARY, "1"))))
+                .mapToObj(id -> client.write(List.of(
+                        createOrder(id),
+                        id % 3 == 0 ? Mutation.put(SUMMARY, "0").withIfAbsent() : Mutation.put(SUMMARY, "1"))))
                 .toList();
 
         for (int id = 0; id < replies.size(); id++) {
             boolean isRefused = id % 3 == 0;
-            assertThat(replies.get(id).awaitCompletion().findErrorCode()).isEqualTo(isRefused ? ErrorCode.CONDITION_FAILED : null);
-            assertThat(client.awaitJson(createOrder(id).coordinate())).isEqualTo(isRefused ? null : Integer.toString(id));
+            assertThat(replies.get(id).awaitCompletion().findErrorCode())
+                    .isEqualTo(isRefused ? ErrorCode.CONDITION_FAILED : null);
+            assertThat(client.awaitJson(createOrder(id).coordinate()))
+                    .isEqualTo(isRefused ? null : Integer.toString(id));
         }
     }
 
@@ -73,8 +76,12 @@ class TransactionGroupTest {
             List<Reply<?>> replies = new ArrayList<>();
             for (int index = 0; index < 6; index++) {
                 String value = Integer.toString(100 * round + index);
-                Mutation insert = Mutation.put(SELLER + "/orders/" + (4 * round + random.nextInt(4)), value).withIfAbsent();
-                replies.add(client.write(List.of(Mutation.patch(SUMMARY, "{\"field" + index + "\":" + value + "}"), insert, Mutation.put(SELLER + "/billing", value))));
+                Mutation insert = Mutation.put(SELLER + "/orders/" + (4 * round + random.nextInt(4)), value)
+                        .withIfAbsent();
+                replies.add(client.write(List.of(
+                        Mutation.patch(SUMMARY, "{\"field" + index + "\":" + value + "}"),
+                        insert,
+                        Mutation.put(SELLER + "/billing", value))));
             }
             cluster.runFor(random.nextLong(20 * MILLISECOND));
             replies.add(client.read(List.of(SubringQuery.ofDescendants(SELLER, 2, 100, false))));
@@ -101,11 +108,16 @@ class TransactionGroupTest {
     }
 
     private static String findLeader(SimulatedCluster cluster, String coordinate) {
-        return cluster.getInspector().findLeader(cluster.getInspector().getArc(coordinate).id());
+        return cluster.getInspector()
+                .findLeader(cluster.getInspector().getArc(coordinate).id());
     }
 
     private static long getHomeLogIndex(SimulatedCluster cluster) {
         long arcId = cluster.getInspector().getArc(SELLER).id();
-        return cluster.getInspector().findReplica(findLeader(cluster, SELLER), arcId).getRaft().getLog().getLastIndex();
+        return cluster.getInspector()
+                .findReplica(findLeader(cluster, SELLER), arcId)
+                .getRaft()
+                .getLog()
+                .getLastIndex();
     }
 }
