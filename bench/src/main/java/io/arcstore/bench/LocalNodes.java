@@ -13,10 +13,10 @@ record LocalNodes(Path directory) {
         return readNodes().flatMap(node -> ProcessHandle.of(node.pid()).stream());
     }
 
-    /** Returns the size of the data directories. */
+    /** Returns the size of the document stores. The logs, whose size is bounded, are not counted. */
     long measureDiskBytes() {
         return readNodes()
-                .mapToLong(node -> measureSize(new File(node.dataDirectory())))
+                .mapToLong(node -> measureSize(new File(node.dataDirectory(), "stores/documents")))
                 .sum();
     }
 

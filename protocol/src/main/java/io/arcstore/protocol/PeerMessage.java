@@ -50,6 +50,7 @@ public sealed interface PeerMessage {
      * Answers the request with the same {@code after}. Only the first chunk has the encoded arc state in its header.
      *
      * @param areReadsSlow whether the reads of clients on the source are slow, so that the receiver should yield
+     * @param isUrgent whether the receiver must not yield, because the source could not keep the log tail for that long
      */
     @SuppressWarnings("ArrayRecordComponent")
     record SnapshotChunk(
@@ -59,7 +60,8 @@ public sealed interface PeerMessage {
             @Nullable Position after,
             byte[] header,
             ScanResult content,
-            boolean areReadsSlow)
+            boolean areReadsSlow,
+            boolean isUrgent)
             implements PeerMessage {}
 
     /** Asks for a {@link TopologyUpdate}. */

@@ -56,6 +56,7 @@ public final class SnapshotReceiver {
         Position after;
 
         boolean isAwaitingChunk;
+        boolean isUrgent;
         long requestNanos;
         int retryCount;
 
@@ -176,7 +177,11 @@ public final class SnapshotReceiver {
                 documents.stream().mapToLong(StoredDocument::getByteCount).sum();
         transfer.replica.addReceivedUsage(new Usage(documents.size(), byteCount));
         context.counters().add(Counter.MIGRATED_BYTES_IN, byteCount);
-        throttle.recordChunk(byteCount, readLatency.areReadsSlow() || chunk.areReadsSlow());
+        transfer.isUrgent = chunk.isUrgent();
+        throttle.recordChunk(
+                byteCount,
+                (readLatency.areReadsSlow() || chunk.areReadsSlow())
+                        && transfers.values().stream().noneMatch(open -> open.isUrgent));
         installation.documents().append(documents, !chunk.content().hasMore(), () -> {
             if (chunk.content().hasMore()) {
                 transfer.after = documents.getLast().position();

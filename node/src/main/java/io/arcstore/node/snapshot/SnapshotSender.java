@@ -16,6 +16,7 @@ import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.wire.Codec;
+import io.arcstore.raft.RaftLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotSender {
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int MAX_OPEN_TRANSFERS = 64;
+    /** The pieces of a hot root leave one node together, so each may use only a part of the retained log. */
+    private static final double MAX_RETAINED_LOG_SHARE = 1.0 / 8;
 
     private final NodeContext context;
     private final ReplicaSet replicas;
@@ -44,6 +47,7 @@ public final class SnapshotSender {
 
         byte[] header;
         long lastRequestNanos;
+        long sentBytes;
 
         Transfer(long id, ArcState state, StoreSnapshot snapshot, byte[] header) {
             this.id = id;
@@ -130,6 +134,20 @@ public final class SnapshotSender {
         return transfer;
     }
 
+    /** Returns whether, at the pace so far, the log tail would outgrow its share and the transfer would start over. */
+    private boolean isUrgent(Transfer transfer) {
+        ArcReplica replica = replicas.find(transfer.state.arc().id());
+        if (replica == null) {
+            return false;
+        }
+        RaftLog log = replica.getRaft().getLog();
+        double tailBytes = (double) log.getByteCount(Math.min(transfer.state.appliedIndex(), log.getLastIndex()), log.getLastIndex());
+        double progress = (double) transfer.sentBytes
+                / (double)
+                        Math.max(1, context.store().getUsage(replica.getArcId()).byteCount());
+        return tailBytes > progress * MAX_RETAINED_LOG_SHARE * context.options().retainedLogBytes();
+    }
+
     private void sendChunk(String peerId, SnapshotRequest request, Transfer transfer, StoreSnapshot snapshot) {
         Extent extent = transfer.state.arc().extent();
         Scan whole = new Scan(extent.interval(), false, Integer.MAX_VALUE, Limits.MAX_COORDINATE_SEGMENTS);
@@ -141,12 +159,11 @@ public final class SnapshotSender {
                 view -> ScanExecutor.runScans(view, extent.getLane(), scans, chunkBytes)
                         .getFirst(),
                 content -> {
-                    context.counters()
-                            .add(
-                                    Counter.MIGRATED_BYTES_OUT,
-                                    content.documents().stream()
-                                            .mapToLong(StoredDocument::getByteCount)
-                                            .sum());
+                    long byteCount = content.documents().stream()
+                            .mapToLong(StoredDocument::getByteCount)
+                            .sum();
+                    context.counters().add(Counter.MIGRATED_BYTES_OUT, byteCount);
+                    transfer.sentBytes += byteCount;
                     context.outbox()
                             .sendLarge(
                                     peerId,
@@ -157,7 +174,8 @@ public final class SnapshotSender {
                                             after,
                                             header,
                                             content,
-                                            readLatency.areReadsSlow()));
+                                            readLatency.areReadsSlow(),
+                                            isUrgent(transfer)));
                     if (!content.hasMore()) {
                         transfer.close();
                     }

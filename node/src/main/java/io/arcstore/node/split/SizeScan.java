@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Scans one arc in chunks, to find its largest root and to sample its positions at equal distances in size. */
 final class SizeScan {
-    private static final long CHUNK_BYTES = 1 << 20;
+    private static final long CHUNK_BYTES = 8 << 20;
     private static final int SAMPLE_SIZE = 256;
 
     private final Arc arc;
