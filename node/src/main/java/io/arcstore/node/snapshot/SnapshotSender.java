@@ -141,7 +141,8 @@ public final class SnapshotSender {
             return false;
         }
         RaftLog log = replica.getRaft().getLog();
-        double tailBytes = (double) log.getByteCount(Math.min(transfer.state.appliedIndex(), log.getLastIndex()), log.getLastIndex());
+        double tailBytes = (double)
+                log.getByteCount(Math.min(transfer.state.appliedIndex(), log.getLastIndex()), log.getLastIndex());
         double progress = (double) transfer.sentBytes
                 / (double)
                         Math.max(1, context.store().getUsage(replica.getArcId()).byteCount());
