@@ -7,6 +7,8 @@ import io.arcstore.client.NodeReport;
 import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.Request;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +62,7 @@ public final class RecoverCommand implements Callable<Integer> {
                             ErrorCode.INVALID_REQUEST, "node " + nodeId + " is reachable, so it is not lost");
                 }
             }
+            requireSurvivingMajorities(status.topology());
             int leaderlessCount = findLeaderlessArcIds(status).size();
             reachableNodeIds.stream()
                     .map(nodeId ->
@@ -73,6 +76,20 @@ public final class RecoverCommand implements Callable<Integer> {
                             + String.join(" ", lostNodeIds) + "' to rebuild their replicas.");
         }
         return 0;
+    }
+
+    /** A commit always needs a majority of the owners, whatever is declared. */
+    private void requireSurvivingMajorities(Topology topology) {
+        for (Placement row : topology.getPlacements()) {
+            List<String> lostOwnerIds =
+                    row.arc().owners().stream().filter(lostNodeIds::contains).toList();
+            if (2 * lostOwnerIds.size() > row.arc().owners().size()) {
+                throw new ArcstoreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "arc " + row.arc().id() + " has no majority without " + String.join(", ", lostOwnerIds)
+                                + "; start one of them on an empty data directory, with its id and address, and leave it out of --lost");
+            }
+        }
     }
 
     private static void waitForLeaders(ArcstoreClient client) throws InterruptedException {
