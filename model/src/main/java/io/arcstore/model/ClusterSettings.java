@@ -18,7 +18,7 @@ public record ClusterSettings(
     private static final int DEFAULT_REPLICAS_PER_NODE = 60;
 
     public static final ClusterSettings DEFAULT =
-            new ClusterSettings(3, RootDepths.DEFAULT, 256L << 20, 1L << 30, 600_000);
+            new ClusterSettings(3, RootDepths.DEFAULT, 512L << 20, 1L << 30, 600_000);
 
     /** Creates settings with the production value of {@code replicasPerNode}, which only the simulator lowers. */
     public ClusterSettings(

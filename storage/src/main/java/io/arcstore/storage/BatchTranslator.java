@@ -173,7 +173,7 @@ final class BatchTranslator {
             rangeDeletions.add(deletion);
             countChanges();
             usage.recordRangeDeletion(deletion.arcId(), lane, interval);
-            reclaimer.recordRangeDeletion(range);
+            reclaimer.recordRangeDeletion(range, !usage.isTracked(deletion.arcId()));
             emptyIntervalTracker.recordRangeDeletion(range);
             return;
         }

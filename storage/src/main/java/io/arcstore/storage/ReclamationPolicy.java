@@ -1,5 +1,6 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ final class ReclamationPolicy {
     /** A compaction rewrites whole files, so sizes below this one make no difference. */
     private static final long NEGLIGIBLE_BYTES = 1 << 20;
 
+    /** A quarter of the largest file. */
+    private static final long MIN_LARGE_ARC_BYTES = 16 << 20;
+
     private final ToLongFunction<KeyRange> sizeEstimator;
 
     /** In order of the last deletion. */
@@ -37,6 +41,7 @@ final class ReclamationPolicy {
     private final Map<RootKey, DeletionRun> dueRuns = new HashMap<>();
 
     private final Map<Long, Long> peakBytesByArcId = new HashMap<>();
+    private final Map<Integer, Long> removedBytesByLane = new HashMap<>();
     private final List<KeyRange> dueRanges = new ArrayList<>();
 
     ReclamationPolicy(ToLongFunction<KeyRange> sizeEstimator) {
@@ -72,6 +77,21 @@ final class ReclamationPolicy {
     /** Discards the earlier sizes of an arc that was removed or is being measured again, as after a split. */
     void resetArcSize(long arcId) {
         peakBytesByArcId.remove(arcId);
+    }
+
+    /** Compacting a small arc rewrites its neighbours too, so small arcs wait until they are a quarter of their lane. */
+    void recordRemovedArc(KeyRange range) {
+        long byteCount = sizeEstimator.applyAsLong(range);
+        if (byteCount >= MIN_LARGE_ARC_BYTES) {
+            addDueRange(range);
+            return;
+        }
+        KeyRange lane = new KeyRange(range.lane(), Interval.ALL);
+        long removedBytes = removedBytesByLane.merge(range.lane(), byteCount, Long::sum);
+        if (sizeEstimator.applyAsLong(lane) <= MAX_BYTES_PER_DELETED_BYTE * removedBytes + MIN_LARGE_ARC_BYTES) {
+            removedBytesByLane.remove(range.lane());
+            addDueRange(lane);
+        }
     }
 
     void addDueRange(KeyRange range) {

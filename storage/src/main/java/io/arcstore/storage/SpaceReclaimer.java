@@ -54,8 +54,8 @@ final class SpaceReclaimer implements AutoCloseable {
         pendingUpdates.add(() -> policy.recordPointDeletion(lane, position, byteCount));
     }
 
-    void recordRangeDeletion(KeyRange range) {
-        pendingUpdates.add(() -> policy.addDueRange(range));
+    void recordRangeDeletion(KeyRange range, boolean isRemovedArc) {
+        pendingUpdates.add(isRemovedArc ? () -> policy.recordRemovedArc(range) : () -> policy.addDueRange(range));
     }
 
     /** @param counter null if the arc is no longer tracked */

@@ -30,6 +30,22 @@ class ReclamationPolicyTest {
     }
 
     @Test
+    void smallRemovedArcsShareOneCompactionAndALargeOneIsDueAtOnce() {
+        KeyRange removed = new KeyRange(0, Interval.ofSubtree(encodeOrder(1)));
+        ReclamationPolicy arcPolicy = new ReclamationPolicy(range -> range.equals(ARC) ? 400 << 20 : rangeBytes);
+        rangeBytes = 10 << 20;
+        for (int count = 0; count < 10; count++) {
+            assertThat(arcPolicy.hasDueRanges()).isFalse();
+            arcPolicy.recordRemovedArc(removed);
+        }
+        assertThat(arcPolicy.takeDueRanges()).containsExactly(ARC);
+
+        rangeBytes = 20 << 20;
+        arcPolicy.recordRemovedArc(removed);
+        assertThat(arcPolicy.takeDueRanges()).containsExactly(removed);
+    }
+
+    @Test
     void sparseDeletionsInALargeRootAreNotDue() {
         rangeBytes = 1L << 30;
 

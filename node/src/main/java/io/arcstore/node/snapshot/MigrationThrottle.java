@@ -10,8 +10,10 @@ import java.util.function.LongSupplier;
 final class MigrationThrottle {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** The share of the limit that is both the floor and one step. */
-    private static final double MIN_SHARE = 1.0 / 16;
+    /** The floor and one step, as shares of the limit. */
+    private static final double MIN_SHARE = 1.0 / 32;
+
+    private static final double STEP_SHARE = 1.0 / 16;
 
     /** A lower rate gains the reads nothing, so only the limit itself goes below it. */
     private static final long MIN_BYTES_PER_SECOND = 4 << 20;
@@ -53,7 +55,7 @@ final class MigrationThrottle {
         availableBytes -= byteCount;
         hasWindowSlowReads |= areReadsSlow;
         if (lastRefillNanos - windowStartNanos >= WINDOW_NANOS) {
-            share = Math.clamp(hasWindowSlowReads ? share / 2 : share + MIN_SHARE, MIN_SHARE, 1);
+            share = Math.clamp(hasWindowSlowReads ? share / 2 : share + STEP_SHARE, MIN_SHARE, 1);
             hasWindowSlowReads = false;
             windowStartNanos = lastRefillNanos;
         }

@@ -16,12 +16,12 @@ class MigrationThrottleTest {
     private final ReadLatencyMonitor monitor = new ReadLatencyMonitor(() -> nanos);
 
     @Test
-    void theRateRisesToTheLimitAndFallsToASixteenthWhileReadsAreSlow() {
+    void theRateRisesToTheLimitAndFallsToItsFloorWhileReadsAreSlow() {
         measureRate(false);
         assertThat(measureRate(false)).isCloseTo(limit, withinPercentage(2));
 
         measureRate(true);
-        assertThat(measureRate(true)).isCloseTo(limit / 16, withinPercentage(2));
+        assertThat(measureRate(true)).isCloseTo(limit / 32, withinPercentage(2));
     }
 
     @Test
