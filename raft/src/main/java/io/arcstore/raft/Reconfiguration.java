@@ -71,7 +71,10 @@ final class Reconfiguration {
                 if (seat == null) {
                     return null;
                 }
-                if (replica.host.getPeerState(nodeId) == PeerState.DEMOTABLE) {
+                // A new owner may become the leader, and would start to time the absence afresh.
+                boolean isAbsentFromMove =
+                        !replica.isReachable(nodeId) && !current.getNodeIds().containsAll(nodeIds);
+                if (isAbsentFromMove || replica.host.getPeerState(nodeId) == PeerState.DEMOTABLE) {
                     seat = new Voter(nodeId, Voter.VACANT);
                 }
             }

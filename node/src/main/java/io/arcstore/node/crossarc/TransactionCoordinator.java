@@ -124,7 +124,7 @@ final class TransactionCoordinator {
                 }
             }
             boolean isTimedOut = !transaction.isDecided() && context.getNanos() - deadlineNanos >= 0;
-            if (!replica.getRaft().isLeader()) {
+            if (!replica.getRaft().isLeader() || isSuperseded()) {
                 endPhase();
             } else if (!(isComplete || isTimedOut) || !replica.getRaft().canPropose()) {
                 context.scheduler().schedule(RETRY_NANOS, this::callParticipants);
@@ -137,6 +137,14 @@ final class TransactionCoordinator {
                 proposeCommand(new Command.DecideTransaction(
                         transaction.id(), context.scheduler().getWallClockMillis(), vote));
             }
+        }
+
+        /** A new leader can start a phase before it has applied the entries in which its predecessor completed it. */
+        private boolean isSuperseded() {
+            Transactions.Coordinated current = machine.getTransactions().coordinated();
+            return current == null
+                    || !current.id().equals(transaction.id())
+                    || current.isDecided() != transaction.isDecided();
         }
 
         private void proposeCommand(Command command) {

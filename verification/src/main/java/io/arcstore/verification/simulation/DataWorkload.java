@@ -125,7 +125,7 @@ final class DataWorkload {
         List<Mutation> mutations = Stream.generate(() -> addCondition(drawMutation(root)))
                 .limit(mutationCount)
                 .toList();
-        Reply<Long> reply = client.write(mutations);
+        Reply<Long> reply = client.write(mutations, random.drawChance(0.15) ? "key-" + valueCount : null);
         reply.addListener(() -> {
             Long version = reply.findValue();
             if (version != null) {

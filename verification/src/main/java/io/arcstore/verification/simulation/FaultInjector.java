@@ -119,6 +119,7 @@ final class FaultInjector {
             case KILL -> stopNode(node, node::kill);
             case POWER_LOSS -> stopNode(node, node::cutPower);
             case CLUSTER_POWER_LOSS -> cutClusterPower();
+            case POWER_LOSS_BEFORE_SYNC -> cutPowerBeforeSync();
             case GRACEFUL_RESTART -> killLater(node, node.getProcess().getEndpoint()::prepareToStop);
             case PAUSE -> enableFlag(loop::setPaused);
             case CLIENT_PAUSE ->
@@ -164,6 +165,19 @@ final class FaultInjector {
             scheduleRepair(stopNode(node, node::cutPower));
         }
         return () -> {};
+    }
+
+    private Runnable cutPowerBeforeSync() {
+        List<SimulatedNode> nodes =
+                cluster.getNodes().stream().filter(SimulatedNode::isRunning).toList();
+        for (SimulatedNode node : nodes) {
+            node.getProcess().getDisk().setLogHung(true);
+            node.getProcess().getDisk().dropAllUnsyncedWritesOnCrash();
+        }
+        return () -> {
+            nodes.forEach(SimulatedNode::cutPower);
+            nodes.forEach(SimulatedNode::start);
+        };
     }
 
     /** Passes {@code registrar} an action that kills the node and schedules its restart. */

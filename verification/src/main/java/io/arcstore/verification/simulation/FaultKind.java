@@ -6,6 +6,8 @@ enum FaultKind {
     POWER_LOSS,
     /** Cuts the power of several nodes at once, often all of them. */
     CLUSTER_POWER_LOSS,
+    /** Hangs the log of every node, and then cuts the power of all, which drops everything logged meanwhile. */
+    POWER_LOSS_BEFORE_SYNC,
     GRACEFUL_RESTART,
     PAUSE,
     CLIENT_PAUSE,

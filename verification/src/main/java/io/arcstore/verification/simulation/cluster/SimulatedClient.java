@@ -72,12 +72,26 @@ public final class SimulatedClient {
 
     /** Sends an atomic batch. The result is its version. */
     public Reply<Long> write(List<Mutation> mutations) {
+        return write(mutations, null);
+    }
+
+    /** {@code idempotencyKey} must be unique, because the history treats each call as a write of its own. */
+    public Reply<Long> write(List<Mutation> mutations, @Nullable String idempotencyKey) {
         HistoryRecorder.PendingWrite pending = history.invokeWrite(getId(), mutations);
         Reply<Long> reply = createReply("write");
         reply.addListener(() -> pending.recordOutcome(
                 toOutcome(reply.findErrorCode()), Objects.requireNonNullElse(reply.findValue(), 0L)));
         process.getRouter()
-                .write(mutations.stream().map(this::toOperation).toList(), timeoutNanos, reply::succeed, reply::fail);
+                .write(
+                        mutations.stream()
+                                .map(this::toOperation)
+                                .map(operation -> idempotencyKey == null
+                                        ? operation
+                                        : operation.withIdempotencyKey(idempotencyKey))
+                                .toList(),
+                        timeoutNanos,
+                        reply::succeed,
+                        reply::fail);
         return reply;
     }
 
