@@ -23,5 +23,15 @@
       <directory>${project.build.directory}/lib</directory>
       <outputDirectory>lib</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>README.md</include>
+        <include>CHANGELOG.md</include>
+        <include>deploy/*</include>
+        <include>docs/*</include>
+      </includes>
+    </fileSet>
   </fileSets>
 </assembly>

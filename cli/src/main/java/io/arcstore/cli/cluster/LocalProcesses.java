@@ -1,6 +1,5 @@
 package io.arcstore.cli.cluster;
 
-import io.arcstore.cli.security.CertificateAuthority;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.client.options.TokenOptions;
 import io.arcstore.model.ArcstoreException;
@@ -106,8 +105,7 @@ final class LocalProcesses {
         List<String> arguments =
                 new ArrayList<>(List.of("node", "run", "--id", node.id(), "--data-directory", dataDirectory));
         arguments.addAll(List.of("--address", node.address(), "--zone", node.zone(), "--memory", memory));
-        Path tlsDirectory =
-                CertificateAuthority.getNodeDirectory(directory.getCertificatesDirectory(), ClusterDirectory.HOST);
+        Path tlsDirectory = directory.getCertificatesDirectory().resolve("nodes", ClusterDirectory.HOST);
         if (Files.exists(tlsDirectory)) {
             arguments.addAll(List.of("--tls-directory", tlsDirectory.toString()));
         }

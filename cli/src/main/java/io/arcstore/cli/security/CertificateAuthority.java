@@ -92,17 +92,13 @@ public final class CertificateAuthority {
         return authority;
     }
 
-    public static Path getNodeDirectory(Path directory, String host) {
-        return directory.resolve("nodes").resolve(host);
-    }
-
     static boolean isValidHost(String host) {
         return IPAddress.isValid(host) || HOST_NAME.matcher(host).matches();
     }
 
     /** Writes everything that a node at {@code host} needs, and returns its directory. */
     public Path issueForNode(String host, Duration validity) throws IOException {
-        Path target = getNodeDirectory(directory, host);
+        Path target = directory.resolve("nodes").resolve(host);
         issueCertificate(target, host, validity, KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
         writePrivateFile(target.resolve(TOKEN_FILE), Files.readString(directory.resolve(TOKEN_FILE)));
         return target;
