@@ -71,9 +71,10 @@ public final class ArcstoreBinding extends DB {
     @Override
     public Status scan(
             String table, String startKey, int count, Set<String> fields, Vector<HashMap<String, ByteIterator>> rows) {
-        // The bound is exclusive: this segment is below startKey, and above every smaller key.
+        // The bound is exclusive: this segment is below startKey, and not below any smaller key.
         int lastIndex = startKey.length() - 1;
-        String after = startKey.substring(0, lastIndex) + (char) (startKey.charAt(lastIndex) - 1) + "~";
+        int lastDigit = startKey.charAt(lastIndex) - '0';
+        String after = startKey.substring(0, lastIndex) + (lastDigit == 0 ? "" : (lastDigit - 1) + "~");
         return runCall(() -> {
             String cursor = null;
             for (int root = getRootIndex(startKey); root < ROOT_COUNT && rows.size() < count; ) {
