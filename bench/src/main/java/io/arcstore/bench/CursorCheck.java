@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class CursorCheck {
     private static final Subring ORDERS =
             Subring.of("orders").withDescendingOrder().withLimit(500);
-    /** Limits a pass to 50,000 orders per second, like an export that runs beside the traffic. */
-    private static final long PAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** Limits a pass to 125,000 orders per second, like an export that runs beside the traffic. */
+    private static final long PAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private final ArcstoreClient client;
     private final String seller;

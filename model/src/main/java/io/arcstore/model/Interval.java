@@ -16,6 +16,12 @@ public record Interval(Position start, Position end) {
         return new Interval(position, position.getSubtreeEnd());
     }
 
+    /** Returns the positions that have the same root hash as {@code position}. */
+    public static Interval ofRootHash(Position position) {
+        long hash = position.getRootHash();
+        return new Interval(Position.fromHash(hash), hash == -1 ? Position.MAX : Position.fromHash(hash + 1));
+    }
+
     public boolean isEmpty() {
         return !start.isBefore(end);
     }

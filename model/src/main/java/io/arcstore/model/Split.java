@@ -24,12 +24,13 @@ public sealed interface Split {
 
     /**
      * Divides the empty part of {@code collection} above its highest child into stripes, so that nothing is copied.
-     * The part of the arc after the collection becomes one more arc. A striped arc is not striped again.
+     * The rest of the root after the collection becomes one more arc, as do the other roots on either side.
+     * A striped arc is not striped again.
      */
     record StripeSplit(long epoch, long firstArcId, Position collection, int stripeCount) implements Split {
         @Override
         public int getReservedIdCount() {
-            return stripeCount + 1;
+            return stripeCount + 3;
         }
     }
 }

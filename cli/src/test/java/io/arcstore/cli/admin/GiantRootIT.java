@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.Limits;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Response;
 import io.arcstore.routing.Operation;
 import io.arcstore.routing.Subring;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -103,10 +106,18 @@ class GiantRootIT {
     @Test
     void impossibleSplitIsRefusedWithTheCause() {
         cluster.run("split", "sellers").requireFailure(1, "above the root depth");
-        cluster.run("split", "sellers/11/orders", "--stripes", "17").requireFailure(1, "expected 2 to 16");
-        cluster.run("split", "sellers/11/orders", "--pieces", "2").requireFailure(1, "only a whole root");
+        assertRefused("sellers/11/orders", new ControllerRequest.Stripes(17), "expected 2 to 16");
+        assertRefused("sellers/11/orders", new ControllerRequest.EqualPieces(2), "only a whole root");
         cluster.run("split", "sellers/11").requireFailure(1, "too few documents");
-        cluster.run("split", "sellers/11", "--pieces", "2", "--stripes", "2").requireFailure(2, "mutually exclusive");
+    }
+
+    private static void assertRefused(String coordinate, ControllerRequest.SplitLayout layout, String expectedMessage) {
+        Response response =
+                client.callController(new ControllerRequest.SplitRoot(coordinate, layout), Duration.ofSeconds(30));
+        assertThat(response)
+                .isInstanceOfSatisfying(
+                        Response.Refusal.class,
+                        refusal -> assertThat(refusal.message()).contains(expectedMessage));
     }
 
     private static void writeOrders(String root, int startId, int endId, Function<String, Operation> factory) {

@@ -103,7 +103,7 @@ public final class RequestedSplit {
                 throw createError(
                         "it has too few documents for " + pieceCount + " pieces; name the boundaries instead");
             }
-            if (SplitProposal.isIsolated(largest.getArc(), position)) {
+            if (Interval.ofRootHash(position).encloses(largest.getArc().extent().interval())) {
                 splitter.proposeEqualPieces(largest, pieceCount - arcs.size() + 1, proposalConsumer);
             } else {
                 proposalConsumer.accept(SplitProposal.ofRanges(largest.getArc(), position, List.of()));

@@ -56,12 +56,15 @@ final class SplitExtents {
             return List.of(extent);
         }
         List<Extent> pieces = new ArrayList<>();
-        pieces.add(new Extent(new Interval(whole.start(), tailStart), null));
+        Interval root = Interval.ofRootHash(split.collection());
+        pieces.addAll(
+                divideAtBoundaries(new Extent(new Interval(whole.start(), tailStart), null), List.of(root.start())));
         for (int index = 0; index < split.stripeCount(); index++) {
             pieces.add(new Extent(tail, new Stripe(index, split.stripeCount(), collectionLength)));
         }
         if (tail.end().isBefore(whole.end())) {
-            pieces.add(new Extent(new Interval(tail.end(), whole.end()), null));
+            pieces.addAll(
+                    divideAtBoundaries(new Extent(new Interval(tail.end(), whole.end()), null), List.of(root.end())));
         }
         return pieces;
     }
