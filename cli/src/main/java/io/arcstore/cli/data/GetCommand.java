@@ -20,6 +20,7 @@ public final class GetCommand extends ClientCommand {
     private String coordinate = "";
 
     @Override
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null without a terminal; only JDK 22 to 24 did not.
     int runCommand(ArcstoreClient client) throws IOException {
         Document document = client.get(coordinate)
                 .orElseThrow(() -> new ArcstoreException(ErrorCode.NOT_FOUND, "'" + coordinate + "' has no document"));

@@ -30,7 +30,7 @@ final class GatewayRunCommand implements Callable<Integer> {
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 
-    @Option(names = "--host", paramLabel = "HOST", description = "The address to bind. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--host", paramLabel = "HOST", description = "The address to bind. Default: loopback.")
     private InetAddress host = InetAddress.getLoopbackAddress();
 
     @Option(names = "--port", paramLabel = "PORT", description = "The port to bind. Default: ${DEFAULT-VALUE}.")

@@ -114,7 +114,7 @@ class ImporterTest {
                         : storeBatch(batch));
         assertThat(result.storedCount()).isEqualTo(stored.size()).isLessThan(60_000);
         assertThat(result.unknownCount()).isPositive();
-        int failedIndex = (int) result.failure().lineNumber() - 1;
+        int failedIndex = Math.toIntExact(result.failure().lineNumber() - 1);
         assertThat(IntStream.range(0, failedIndex).mapToObj(ImporterTest::formatCoordinate))
                 .isNotEmpty()
                 .allMatch(stored::containsKey);

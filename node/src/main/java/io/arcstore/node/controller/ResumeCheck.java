@@ -6,6 +6,7 @@ import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ControllerResponse.Blocker;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ResumeBlockers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,22 +60,7 @@ final class ResumeCheck {
 
     private List<Blocker> findBlockers() {
         Backlog backlog = Backlog.compute(topology, statuses.values());
-        List<Blocker> blockers = new ArrayList<>();
-        for (Member member : topology.getCluster().members()) {
-            Response.NodeStatus status = statuses.get(member.id());
-            List<String> reasons = new ArrayList<>();
-            if (status == null) {
-                reasons.add("unreachable: it has not confirmed epoch " + topology.getEpoch());
-            } else if (!topology.getClusterId().equals(status.clusterId()) || status.epoch() != topology.getEpoch()) {
-                reasons.add("on epoch " + status.epoch() + "; expected epoch " + topology.getEpoch());
-            }
-            if (backlog.getRecords(member.id()) > 0) {
-                reasons.add("migration backlog of " + backlog.getRecords(member.id()) + " records");
-            }
-            if (!reasons.isEmpty()) {
-                blockers.add(new Blocker(member.id(), String.join(", and ", reasons)));
-            }
-        }
+        List<Blocker> blockers = new ArrayList<>(ResumeBlockers.findNodeBlockers(topology, statuses.values(), backlog));
         if (blockers.isEmpty() && backlog.isRebalancing()) {
             blockers.add(new Blocker(
                     host.getNodeId(), "migration backlog: the controller is still planning a change of the members"));

@@ -33,6 +33,10 @@ import java.util.stream.Stream;
 public final class Gateway implements AutoCloseable {
     private static final int MAX_HEAD_BYTES = 16 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+    /** Above the number of requests that fit in one socket read of 64 KiB, after which a busy connection stops reading. */
+    private static final int MAX_PIPELINE_DEPTH = 8192;
+
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
     private final EventLoopGroup eventLoops;
@@ -121,10 +125,12 @@ public final class Gateway implements AutoCloseable {
                     .addLast(
                             new IdleStateHandler(
                                     true, 0, 0, context.options().stallTimeout().toMillis(), TimeUnit.MILLISECONDS),
-                            new HttpServerCodec(new HttpDecoderConfig()
-                                    .setMaxInitialLineLength(MAX_HEAD_BYTES)
-                                    .setMaxHeaderSize(MAX_HEAD_BYTES)
-                                    .setMaxChunkSize(MAX_CHUNK_BYTES)),
+                            new HttpServerCodec(
+                                    new HttpDecoderConfig()
+                                            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+                                            .setMaxHeaderSize(MAX_HEAD_BYTES)
+                                            .setMaxChunkSize(MAX_CHUNK_BYTES),
+                                    MAX_PIPELINE_DEPTH),
                             new HttpConnection(context, channel));
         }
     }

@@ -50,7 +50,7 @@ class HttpConnectionTest {
         fixture.completion = new CompletableFuture<>();
         String requests = formatHead(PUT, "Content-Length: 1") + "1" + formatHead("PUT /missing", "Content-Length: 2")
                 + "{}" + formatHead("GET /v1/documents/a/b");
-        try (Socket socket = fixture.openSocket(requests.repeat(100))) {
+        try (Socket socket = fixture.openSocket(requests.repeat(300))) {
             socket.shutdownOutput();
             awaitFirstCall();
             fixture.completion.complete(null);
@@ -60,7 +60,7 @@ class HttpConnectionTest {
                             .results()
                             .map(match -> match.group())
                             .collect(Collectors.joining()))
-                    .isEqualTo("ETag: \"42\"NOT_FOUNDETag: \"41\"".repeat(100));
+                    .isEqualTo("ETag: \"42\"NOT_FOUNDETag: \"41\"".repeat(300));
         }
     }
 
