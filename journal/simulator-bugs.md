@@ -1,0 +1,102 @@
+# Bugs that the simulator found
+
+`raft`, `node` and `routing` were written whole before they first ran together, and their first run was in the simulator.
+We expected a long series of shallow crashes. There was one. The other bugs each needed between a hundred and ten thousand
+seeds. Seed numbers refer to the code at the time of the failure.
+
+## Wrong answers and data loss
+
+**A refused write took effect** (seed 3577). A leader was paused with a first attempt in its socket. Meanwhile the client
+retried and a drain began. The leader then refused the first attempt with `DRAINING`, marked as final, and the client
+reported that although the retry was applied. The code assumed that an attempt without `isRetry` has no sibling, but its retry
+can overtake it. Now no refusal at admission is final for a fence; only the log makes one final.
+
+**An old disk copy won an election against committed entries** (seed 7836). Terms were not stored. A recovery in which
+all voters have restarted instead raised the term by a random 2^24 to 2^25, so that no forgotten term would be reused. That
+makes terms distinct, but not increasing:
+
+1. n2 won a recovery with term 209,532,725 and stored its first entry. The power failed before any other node stored it.
+2. n2's disk was emptied. The arc recovered with term 67,986,319 and committed more entries.
+3. n2 was rolled back to the copy from step 1. At the next recovery its log had the highest last term, and it won without
+   those entries.
+
+A vote now waits for the disk when its term is more than 2^23 above the stored one. A recovery therefore exceeds every term
+that had a leader, and an ordinary failover still needs no sync. Storing every term would have added a sync to each
+failover, and terms taken from the wall clock would have made a promise depend on a clock.
+
+Reading the same code showed a related case that no seed has hit. With a vacant seat, two candidates could each win with a
+different surviving voter, in the same term. Those elections now also draw a random term and store it.
+
+**A drain reported success without its fences** (seed 2908). While a drain waited, a resume and a drain of other nodes
+committed. The waiter saw "draining, nothing pending". The progress now names the drained nodes, and both requests carry
+the epoch that they rely on, so a delayed duplicate cannot undo a later one.
+
+## Crash
+
+**A failed topology condition stopped every replica of the controller** (seed 10, and a fifth of all seeds). The error
+message decoded the position as a coordinate, which the controller's positions are not. The entry was committed, so a
+restart would have crashed again. Our first guess, the depth filter of scans, was wrong.
+
+## No progress
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 241, 1175, 2158 | A recovery needs the vote of every involved node. A learner had the longest log, so it refused all candidates, and it could not stand itself. | Any involved node may stand. |
+| 1282 | A node held a piece of a split that the topology did not list yet, and no replica of the parent. It would not create an empty one, because the listed extent overlapped the piece. The parent's recovery needed its vote. | Only an older overlapping arc prevents that. |
+| 3861 | A follower's leader had left the membership, so the two exchanged no heartbeats. Its reports kept it "reachable", and the follower never learnt that it had deleted its replica. | A replica also monitors its leader. |
+| 3936 | A voter had discarded its state for a snapshot of index 45. The next leader knew only 44 as committed, and needed that voter to commit more. | The snapshot request names the committed entry that it needs. |
+| 2342 | A new leader started to finish a transaction from its applied state, while the log had already closed it. The home arc then split, and the phase retried its old extent forever, which blocked every later cross-arc write. | A phase ends when the state has moved on. |
+| 19 | A leader's document store hung while its log worked. It kept the leadership and could not evaluate a condition or a patch. | Five seconds without progress count as a stalled disk. |
+| 714, 151 | One cut link, between the leaders of two pieces or between a leader and the controller's, stopped cross-arc writes or a drain. | A follower relays such requests to its leader. |
+| 33 | The controller's leader had a frozen clock. Its replies kept it "reachable", but it never ran a timer. | Five seconds without a heartbeat make a peer unreachable. |
+| 10958 | An arc moved while one owner was dead. The new leader timed the demotion afresh, and a restart in that window left the arc waiting for the dead node. | A move vacates the seat of an unreachable owner. |
+
+The last four rows were invisible to two runs of 12,000 seeds that healed every fault before they demanded progress. Three of them
+appeared within 2,000 seeds once a phase demanded progress with one node still faulty.
+
+## Latency
+
+In 502 runs without faults, the slowest single-document writes clustered at 104 to 111 ms. A new arc's first append was
+dropped when it reached a follower that was still applying the split, and the retry timer is 100 ms. The follower now
+announces itself once it has applied the split.
+
+## Failures of the checks themselves
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 52 | A first attempt on an old epoch got the recorded result of its own retry, which is right. | The epoch check skips a write whose retry has reached a node. |
+| 114 | With 8 recorded results, a retry found its result evicted and had an unknown outcome without any fault, as designed. | Runs without faults keep at least 256 results. |
+| 12604 | A node that started during the locality check counted as contacted, with counters of zero. Seed 1344 had the same symptom. | Only a count above zero is a contact. |
+| 8283 | A cross-arc read from before the healing finished during the locality check. | The run waits 3 s after the last outage. |
+
+## How sensitive the seeds are
+
+Each planted bug was also run against seeds 1 to 1,000. The table has the first seed that failed.
+
+| First failing seed | Planted bugs |
+|---|---|
+| 1 to 5 | keep documents after a move; read through a transaction lock; skip the read probe, the fence check, the epoch check or the cross-arc validation |
+| 10 to 63 | ignore the witness's log or term; vote from an old disk; resume around a peer; ignore the eviction floor |
+| 568 | acknowledge an overwritten entry |
+| none | acknowledge before the sync; forget the term of a recovery; recover without the controller's confirmation |
+
+Applying a retry twice failed seed 1, but as an unavailable arc and not as a double effect. The early acknowledgement needs
+the logs of several nodes to hang before a power loss, so that became a fault of its own; seed 3 then caught it.
+
+Seeds alone would miss some serious bugs in a short run, and any change of the code sends a seed down another path. So the
+planted bugs are tied to scripts, and seven of the failures above have a script in `RegressionTest`.
+
+## 1,000 nodes
+
+`scripts/simulate --scale 1000`, one run: 20,001 arcs, no client load, one-way delays of 0.03 to 0.5 ms and syncs of up to
+2 ms. Simulated times include no CPU time. Recoveries are sampled every 50 ms and failovers every 10 ms.
+
+| Phase | Simulated time | Messages sent per node, mean | Maximum |
+|---|---|---|---|
+| Idle, per second | | 83 (81 are heartbeats) | 1,433 |
+| One epoch, from the request to the last node (5 epochs) | 2.6 to 3.3 ms | 1 topology update | 24 to 33 |
+| Failover after a kill | 20 ms | 1.8 | 56 |
+| Failover after a power loss | 760 ms | 61 | 360 |
+| Recovery after a power loss of all nodes | 50 ms | 487 | 3,673 |
+
+Idle arcs sent no consensus message, and a failover took 208 to 230 of them, as many as with 12 nodes (204 to 246).
