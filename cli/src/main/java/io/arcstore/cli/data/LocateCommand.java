@@ -35,7 +35,8 @@ public final class LocateCommand extends ClientCommand {
 
     private static String describePiece(Location.Piece piece) {
         StringJoiner parts = new StringJoiner(", ").setEmptyValue("all");
-        if (piece.stripe() instanceof Stripe stripe) {
+        Stripe stripe = piece.stripe();
+        if (stripe != null) {
             parts.add("stripe " + stripe.index() + "/" + stripe.count());
         }
         if (piece.start() != null) {
