@@ -94,8 +94,9 @@ final class DrainProtocol {
                 .toList();
         if (!due.isEmpty()) {
             waiters.removeAll(due);
-            ControllerResponse.FenceProgress progress = getProgress(latest);
-            due.forEach(waiter -> waiter.responder().accept(progress));
+            host.compute(
+                    () -> getProgress(latest),
+                    progress -> due.forEach(waiter -> waiter.responder().accept(progress)));
         }
     }
 
