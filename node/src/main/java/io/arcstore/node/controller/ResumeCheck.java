@@ -1,6 +1,5 @@
 package io.arcstore.node.controller;
 
-import io.arcstore.protocol.ResumeBlockers;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.Backlog;
