@@ -67,6 +67,17 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    void concurrentCrossArcRetriesShareOneVersion() {
+        splitAt("sellers/1/orders/50");
+        List<CompletableFuture<Object>> results = IntStream.range(0, 20)
+                .mapToObj(index -> startBatch("key" + index % 4, "1"))
+                .toList();
+        assertThat(results.stream().map(this::awaitResult).distinct())
+                .hasSize(4)
+                .hasOnlyElementsOfType(Long.class);
+    }
+
+    @Test
     void refusedWriteDoesNotUseUpItsKey() {
         cluster.getOperator().awaitDrain(cluster.getNodeIds());
         assertThat(writeBatch("key", "1")).isEqualTo(ErrorCode.DRAINING);
@@ -95,6 +106,10 @@ class IdempotencyKeyTest {
 
     /** Stores {@code json} at both coordinates, and returns the version or the error code. */
     private Object writeBatch(String key, String json) {
+        return awaitResult(startBatch(key, json));
+    }
+
+    private CompletableFuture<Object> startBatch(String key, String json) {
         List<Operation> batch = List.of(
                 Operation.put(FIRST, json.getBytes(UTF_8)).withIdempotencyKey(key),
                 Operation.put(SECOND, json.getBytes(UTF_8)));
@@ -107,6 +122,10 @@ class IdempotencyKeyTest {
                         TimeUnit.SECONDS.toNanos(5),
                         result::complete,
                         failure -> result.complete(failure.getCode()));
+        return result;
+    }
+
+    private Object awaitResult(CompletableFuture<Object> result) {
         cluster.waitUntil("the write completes", result::isDone);
         return result.join();
     }
