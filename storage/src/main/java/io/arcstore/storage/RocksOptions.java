@@ -9,9 +9,11 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -23,7 +25,7 @@ import org.rocksdb.WriteOptions;
 final class RocksOptions implements AutoCloseable {
     static final long MIN_MEMORY_BUDGET_BYTES = 16 << 20;
 
-    private static final long MAX_MEMTABLE_BYTES = 128 << 20;
+    private static final long MAX_MEMTABLE_BYTES = 256 << 20;
     private static final long MIN_CACHE_SHARD_BYTES = 16 << 20;
     private static final int MAX_CACHE_SHARD_BITS = 5;
     private static final int BLOCK_BYTES = 16 << 10;
@@ -51,6 +53,8 @@ final class RocksOptions implements AutoCloseable {
     }
 
     DBOptions createDatabaseOptions(boolean isCreationAllowed) {
+        // A compaction that shares a core with the event loop would otherwise take half of it.
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         return registerObject(new DBOptions())
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)

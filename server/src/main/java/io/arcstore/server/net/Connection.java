@@ -25,7 +25,7 @@ final class Connection extends ByteToMessageDecoder {
     static final int HANDSHAKE_TIMEOUT_TICKS = 5;
     /** How long a large frame may take to arrive, and how long one output buffer may take to leave. */
     static final int TRANSFER_TIMEOUT_TICKS = 30;
-    /** A buffer is queued when half full, so that a frame of up to half this size never makes it grow. */
+    /** The first buffer of an iteration; later ones are larger. A frame of up to half this size never makes one grow. */
     private static final int OUTPUT_BUFFER_BYTES = 32 << 10;
 
     private final ConnectionSet connections;
@@ -83,11 +83,11 @@ final class Connection extends ByteToMessageDecoder {
         }
         ByteBuf buffer = openBuffer;
         if (buffer == null) {
-            buffer = ByteBufAllocator.DEFAULT.directBuffer(OUTPUT_BUFFER_BYTES);
+            buffer = ByteBufAllocator.DEFAULT.directBuffer(OUTPUT_BUFFER_BYTES << Math.min(fullBuffers.size(), 2));
             openBuffer = buffer;
         }
         frameWriter.accept(buffer);
-        if (buffer.writerIndex() >= OUTPUT_BUFFER_BYTES / 2) {
+        if (buffer.writableBytes() < OUTPUT_BUFFER_BYTES / 2 || buffer.capacity() > 4 * OUTPUT_BUFFER_BYTES) {
             queueOpenBuffer();
         }
         if (!isFlushRequested) {
