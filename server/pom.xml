@@ -14,12 +14,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-io_uring</artifactId>
-      <classifier>linux-x86_64</classifier>
-      <scope>compile</scope>
-    </dependency>
-    <dependency>
       <groupId>io.arcstore</groupId>
       <artifactId>arcstore-node</artifactId>
     </dependency>

@@ -44,8 +44,6 @@ public final class ReadConfirmer {
 
     private static final int MAX_PROBING_BARRIERS = 16_384;
 
-    private static final boolean USES_LEASE = Boolean.getBoolean("trial.lease");
-
     private final NodeContext context;
     private final DeferredTask sweepTask;
     private final Map<String, Round> openRounds = new LinkedHashMap<>();
@@ -159,14 +157,6 @@ public final class ReadConfirmer {
         barrier.declinedNodes.clear();
         barrier.confirmedVoters.clear();
         barrier.confirmedVoters.add(raft.getSelf());
-        if (USES_LEASE && barrier.leaderTerm != 0) {
-            // Unsafe without bounded clocks: a recent heartbeat stands in for the probe.
-            for (Voter seat : Objects.requireNonNull(barrier.membership).voters()) {
-                if (context.peers().getState(seat.nodeId()).isReachable()) {
-                    barrier.confirmedVoters.add(seat);
-                }
-            }
-        }
         probingCount++;
         advance(barrier);
     }

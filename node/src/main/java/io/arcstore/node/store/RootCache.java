@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The cache of recently read roots, with second-chance eviction. It always agrees with the applied state. */
 final class RootCache {
-    private static final boolean IS_DISABLED = Boolean.getBoolean("trial.nocache");
-
     private final long capacityBytes;
     private final Long2ObjectOpenHashMap<CachedRoot> roots = new Long2ObjectOpenHashMap<>();
     private final Deque<CachedRoot> evictionQueue = new ArrayDeque<>();
@@ -49,9 +47,6 @@ final class RootCache {
 
     /** Prepares to cache a store read that will see every change so far. The returned consumer takes its outcome. */
     Consumer<List<KnownInterval>> startFill(Keyspace keyspace, long rootHash) {
-        if (IS_DISABLED) {
-            return knownIntervals -> {};
-        }
         CachedRoot root = getOrCreateRoot(getKey(keyspace, rootHash));
         CachedRoot.Fill fill = root.startFill();
         return knownIntervals -> {

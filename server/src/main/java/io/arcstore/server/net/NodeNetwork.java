@@ -23,14 +23,10 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.unix.RawUnixChannelOption;
-import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -88,15 +84,7 @@ public final class NodeNetwork {
     public InetSocketAddress listen(InetSocketAddress address) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.getEventLoop())
-                .channel(
-                        PacedEventLoop.USES_IO_URING
-                                ? IoUringServerSocketChannel.class
-                                : EpollServerSocketChannel.class)
-                .option(
-                        new RawUnixChannelOption("TCP_CONGESTION", 6, 13, 4),
-                        Boolean.getBoolean("trial.reno")
-                                ? ByteBuffer.wrap("reno".getBytes(StandardCharsets.US_ASCII))
-                                : null)
+                .channel(EpollServerSocketChannel.class)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override

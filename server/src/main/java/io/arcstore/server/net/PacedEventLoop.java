@@ -3,7 +3,6 @@ package io.arcstore.server.net;
 import io.arcstore.storage.BatchPacer;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.uring.IoUringIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 
@@ -12,9 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * than a cached page, so this trades a fraction of a millisecond for larger batches; see journal/page-path.md.
  */
 final class PacedEventLoop extends SingleThreadIoEventLoop {
-    private static final long MAX_INTERVAL_NANOS = Long.getLong("trial.pace", 400_000);
-
-    static final boolean USES_IO_URING = Boolean.getBoolean("trial.uring");
+    private static final long MAX_INTERVAL_NANOS = 400_000;
 
     /** Above the rate of a client that waits for each answer, which would gain nothing from the delay. */
     private static final int MIN_FRAMES_PER_SECOND = 8_000;
@@ -26,10 +23,7 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     private int frameCount;
 
     PacedEventLoop() {
-        super(
-                null,
-                new DefaultThreadFactory("arcstore-node", true),
-                USES_IO_URING ? IoUringIoHandler.newFactory() : EpollIoHandler.newFactory());
+        super(null, new DefaultThreadFactory("arcstore-node", true), EpollIoHandler.newFactory());
     }
 
     void countFrame() {
