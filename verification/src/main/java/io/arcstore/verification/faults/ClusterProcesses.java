@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 
 /** The processes of a local cluster, controlled only through the launcher, {@code cluster.json} and signals. */
 final class ClusterProcesses implements AutoCloseable {
@@ -108,13 +109,22 @@ final class ClusterProcesses implements AutoCloseable {
 
     /** Sends SIGKILL to all of {@code nodeIds} before it waits for any. */
     void killNodes(Collection<String> nodeIds) {
+        stopNodes(nodeIds, ProcessHandle::destroyForcibly);
+    }
+
+    void terminateNode(String nodeId) {
+        sendSignal(nodeId, "CONT");
+        stopNodes(List.of(nodeId), ProcessHandle::destroy);
+    }
+
+    private void stopNodes(Collection<String> nodeIds, Consumer<ProcessHandle> signalProcess) {
         List<ProcessHandle> processes = nodeIds.stream()
                 .map(runningNodes::remove)
                 .filter(Objects::nonNull)
                 .toList();
-        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(signalProcess);
         Waits.waitUntilEmpty(
-                "killed processes to exit",
+                nodeIds + " to exit",
                 () -> processes.stream()
                         .filter(ClusterProcesses::isRunning)
                         .map(ProcessHandle::toString)

@@ -45,21 +45,21 @@ final class DiskFaults {
                 usedLength--;
             }
             int offset = random.nextInt(usedLength);
-            switch (random.nextInt(4)) {
+            return switch (random.nextInt(4)) {
                 case 0 -> {
                     Files.delete(file);
-                    return "deleted " + file;
+                    yield "deleted " + file;
                 }
                 case 1 -> {
                     Files.write(file, Arrays.copyOf(content, offset));
-                    return "truncated " + file + " at offset " + offset;
+                    yield "truncated " + file + " at offset " + offset;
                 }
                 default -> {
                     content[offset] ^= (byte) random.nextInt(1, 256);
                     Files.write(file, content);
-                    return "changed " + file + " at offset " + offset;
+                    yield "changed " + file + " at offset " + offset;
                 }
-            }
+            };
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -5,6 +5,8 @@ enum Fault {
     KILL(Category.PROCESS),
     KILL_MAJORITY(Category.PROCESS),
     KILL_ALL(Category.PROCESS),
+    /** SIGTERM: the node hands over its leaderships and exits. */
+    TERMINATE(Category.PROCESS),
     PAUSE(Category.PROCESS),
     /** One node exchanges no packet with its peers. */
     ISOLATE(Category.NETWORK),

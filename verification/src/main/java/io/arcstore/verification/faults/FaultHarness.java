@@ -53,7 +53,7 @@ public final class FaultHarness implements Callable<Integer> {
             usageHelp = true,
             scope = CommandLine.ScopeType.INHERIT,
             description = "Prints this help.")
-    private boolean isHelpRequested;
+    boolean isHelpRequested;
 
     private final Findings findings;
 

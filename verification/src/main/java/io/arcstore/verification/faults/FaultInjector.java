@@ -51,6 +51,10 @@ final class FaultInjector {
                 killCount++;
                 processes.killNodes(targetIds);
             }
+            case TERMINATE -> {
+                killCount++;
+                processes.terminateNode(nodeId);
+            }
             case PAUSE -> {
                 pausedNodeIds.add(nodeId);
                 processes.sendSignal(nodeId, "STOP");

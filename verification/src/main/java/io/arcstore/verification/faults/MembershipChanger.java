@@ -5,6 +5,7 @@ import io.arcstore.model.ClusterSettings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -66,6 +67,7 @@ final class MembershipChanger {
      */
     void recoverFromDeadNode(ClusterObserver observer) {
         long declarationNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        AtomicBoolean isDeclared = new AtomicBoolean();
         Waits.waitUntilEmpty("the dead node to leave", () -> {
             List<NodeReport> nodes = observer.getStatus().nodes();
             List<String> deadIds = nodes.stream()
@@ -75,7 +77,7 @@ final class MembershipChanger {
             boolean isAwaited = nodes.stream()
                     .flatMap(node -> node.getReplicas().stream())
                     .anyMatch(replica -> !Collections.disjoint(replica.awaitedNodes(), deadIds));
-            if (isAwaited && System.nanoTime() - declarationNanos > 0) {
+            if (isAwaited && System.nanoTime() - declarationNanos > 0 && !isDeclared.getAndSet(true)) {
                 findings.incrementCount("dead nodes declared lost");
                 findings.logEvent("declaring " + deadIds + " lost");
                 processes

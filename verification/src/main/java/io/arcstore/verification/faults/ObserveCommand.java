@@ -62,6 +62,7 @@ final class ObserveCommand implements Callable<Integer> {
         } catch (NoProgressException failure) {
             findings.addViolation(Promise.PROGRESS, String.valueOf(failure.getMessage()));
         }
-        return findings.printReport(List.of(Promise.HISTORY, Promise.DURABILITY, Promise.EPOCH, Promise.PROGRESS));
+        return findings.printReport(
+                List.of(Promise.HISTORY, Promise.DURABILITY, Promise.EPOCH, Promise.CURSORS, Promise.PROGRESS));
     }
 }

@@ -8,6 +8,7 @@ enum Promise {
     DRAIN("P4", "roots refused writes and stayed readable and unchanged during a drain"),
     RESUME("P5", "resumes were refused for a peer that was behind or for a backlog"),
     EPOCH("P6", "writes that carried a superseded epoch were not accepted"),
+    CURSORS("cursors", "paged reads and exports returned every document exactly once"),
     PROGRESS("progress", "times the cluster recovered completely after its faults were removed"),
     STABILITY("stability", "times a process was still running when it should be"),
     OVERLOAD("overload", "conditions on throughput, refusals and latency were met");

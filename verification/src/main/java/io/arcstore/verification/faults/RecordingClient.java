@@ -10,12 +10,14 @@ import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.ObservedDocument;
 import io.arcstore.verification.history.SubringQuery;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 
 /** Sends calls through an {@link ArcstoreClient} and records each request and result in the history of its root. */
 record RecordingClient(String name, ArcstoreClient client, Findings findings) {
@@ -27,8 +29,43 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
     CompletableFuture<Optional<ErrorCode>> sendWrite(RootHistory root, List<Mutation> mutations) {
         List<Operation> operations =
                 mutations.stream().map(RecordingClient::toOperation).toList();
+        return recordWrite(root, mutations, () -> client.batchAsync(operations));
+    }
+
+    /** Sends a write with an idempotency key and, if it may have been applied, repeats it through {@code otherClient}. */
+    CompletableFuture<?> sendRepeatedWrite(RootHistory root, List<Mutation> mutations, ArcstoreClient otherClient) {
+        List<Operation> operations = new ArrayList<>(
+                mutations.stream().map(RecordingClient::toOperation).toList());
+        operations.set(0, operations.getFirst().withIdempotencyKey(root.createValue()));
+        return recordWrite(
+                root,
+                mutations,
+                () -> client.batchAsync(operations)
+                        .exceptionallyCompose(failure -> getErrorCode(failure) == ErrorCode.OUTCOME_UNKNOWN
+                                ? otherClient
+                                        .batchAsync(operations)
+                                        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure))
+                                : CompletableFuture.failedFuture(failure))
+                        .thenCompose(version -> otherClient
+                                .batchAsync(operations)
+                                .handle((repeatedVersion, failure) -> {
+                                    findings.incrementCount("repetitions with an idempotency key");
+                                    if (failure != null && getErrorCode(failure) != ErrorCode.OUTCOME_UNKNOWN) {
+                                        checkRefusal(getErrorCode(failure), mutations, failure);
+                                    } else if (failure == null && !version.equals(repeatedVersion)) {
+                                        findings.addViolation(
+                                                Promise.HISTORY,
+                                                mutations + " got version " + version + ", and its repetition "
+                                                        + repeatedVersion);
+                                    }
+                                    return version;
+                                })));
+    }
+
+    private CompletableFuture<Optional<ErrorCode>> recordWrite(
+            RootHistory root, List<Mutation> mutations, Supplier<CompletableFuture<Long>> sendCall) {
         HistoryRecorder.PendingWrite write = root.getRecorder().invokeWrite(name, mutations);
-        return client.batchAsync(operations).handle((version, failure) -> {
+        return sendCall.get().handle((version, failure) -> {
             if (failure == null) {
                 write.recordApplied(version);
                 findings.incrementCount("writes applied");

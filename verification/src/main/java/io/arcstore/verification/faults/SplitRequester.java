@@ -15,8 +15,12 @@ record SplitRequester(ArcstoreClient client, String root, BooleanSupplier isRoot
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
 
-    /** Blocks until all splits are complete or the root is no longer active. */
-    void requestSplits(RandomGenerator random) {
+    /** Requests the splits in the background, until all are complete or the root is no longer active. */
+    void startSplits(RandomGenerator random) {
+        Thread.startVirtualThread(() -> requestSplits(random));
+    }
+
+    private void requestSplits(RandomGenerator random) {
         List<ControllerRequest.SplitRoot> requests = new ArrayList<>(List.of(
                 new ControllerRequest.SplitRoot(
                         root, new ControllerRequest.Boundaries(List.of("orders/" + random.nextInt(2, 30)))),

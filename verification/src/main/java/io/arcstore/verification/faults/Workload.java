@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.random.RandomGenerator;
 
 /**
@@ -39,7 +39,7 @@ final class Workload implements AutoCloseable {
     private final long callIntervalNanos;
     private final List<RootHistory> activeRoots = new CopyOnWriteArrayList<>();
     private final AtomicInteger inFlightCount = new AtomicInteger();
-    private final ReentrantLock sendLock = new ReentrantLock(true);
+    private final ReentrantReadWriteLock suspensionLock = new ReentrantReadWriteLock(true);
     private final CompletableFuture<Void> sender;
     private int lastRootId;
     private volatile boolean isStopped;
@@ -59,8 +59,9 @@ final class Workload implements AutoCloseable {
         for (int index = 0; index < ACTIVE_ROOT_COUNT; index++) {
             activeRoots.add(createRoot(index < GIANT_ROOT_COUNT));
         }
-        this.sender = CompletableFuture.runAsync(
-                this::sendCalls, Thread.ofPlatform().daemon().name("workload")::start);
+        CursorCheck cursorCheck = new CursorCheck(
+                clients.getFirst().client(), seed, () -> !isStopped, suspensionLock.readLock(), findings);
+        this.sender = CompletableFuture.allOf(startThread(this::sendCalls), startThread(cursorCheck::runPasses));
     }
 
     List<RootHistory> getActiveRoots() {
@@ -78,12 +79,12 @@ final class Workload implements AutoCloseable {
 
     /** Runs {@code action} while the workload has no call in flight. */
     void runWhileSuspended(Runnable action) {
-        sendLock.lock();
+        suspensionLock.writeLock().lock();
         try {
             waitUntilIdle();
             action.run();
         } finally {
-            sendLock.unlock();
+            suspensionLock.writeLock().unlock();
         }
     }
 
@@ -123,6 +124,14 @@ final class Workload implements AutoCloseable {
         clients.forEach(client -> client.client().close());
     }
 
+    private CompletableFuture<Void> startThread(Runnable task) {
+        return CompletableFuture.runAsync(task, Thread.ofPlatform().daemon()::start)
+                .exceptionally(failure -> {
+                    findings.addViolation(Promise.PROGRESS, "a workload thread stopped: " + failure);
+                    return null;
+                });
+    }
+
     private void waitUntilIdle() {
         Waits.waitUntilEmpty(
                 "every call to complete",
@@ -136,8 +145,7 @@ final class Workload implements AutoCloseable {
         if (isGiant) {
             SplitRequester requester = new SplitRequester(
                     getClient().client(), root.getCoordinate(), () -> !isStopped && !root.isFull(), findings);
-            RandomGenerator random = new SplittableRandom(seed + lastRootId);
-            Thread.startVirtualThread(() -> requester.requestSplits(random));
+            requester.startSplits(new SplittableRandom(seed + lastRootId));
         }
         return root;
     }
@@ -153,11 +161,11 @@ final class Workload implements AutoCloseable {
                 var _ = getClient().client().fetchTopologyAsync().thenAccept(directCaller::addTopology);
             }
             int callCount = random.nextInt(1, 6);
-            sendLock.lock();
+            suspensionLock.readLock().lock();
             try {
                 sendConcurrentCalls(callCount, random);
             } finally {
-                sendLock.unlock();
+                suspensionLock.readLock().unlock();
             }
             nextCallNanos = Math.max(nextCallNanos, nowNanos - MAX_SCHEDULE_LAG_NANOS) + callCount * callIntervalNanos;
             LockSupport.parkNanos(nextCallNanos - System.nanoTime());
@@ -200,6 +208,10 @@ final class Workload implements AutoCloseable {
             return client.sendRead(root, generator.drawRead());
         }
         List<Mutation> mutations = generator.drawWrite();
+        if (percentile < 64) {
+            return client.sendRepeatedWrite(
+                    root, mutations, clients.get(random.nextInt(clients.size())).client());
+        }
         if (percentile < 85) {
             return client.sendWrite(root, mutations);
         }

@@ -1,0 +1,98 @@
+# The fault harness
+
+## Problem
+
+The simulator replaces the sockets, the log files, RocksDB, the threads and the launcher. A bug in any of them is invisible to it. The
+harness checks the same promises from outside, on real processes. It was written from the promises and the public interfaces, separately
+from the code that it checks.
+
+## Decisions
+
+**Partitions between nodes on one address.** Every local node is on 127.0.0.1, so a packet does not say which node sent it.
+
+| Option | Result |
+|---|---|
+| A namespace for each node | Not built. It needs addresses off loopback, hence certificates, and bypasses `cluster start`. |
+| A TCP proxy for each link | Not built. Nodes take peer addresses from the topology, and a proxy acknowledges what it drops. |
+| A group id for each node, copied to the connection mark by nftables | Chosen. Drops are silent and per direction, and clients still reach an isolated leader, which is where stale reads appear. |
+
+**Short-lived roots.** The checker's search is exponential in the unknown writes of one root. A root is retired after 2,000 calls
+(20,000 if giant) or 24 unknown writes, and has at most 10 calls in flight. It is checked then, and again after a complete read at the end
+of the run. An inconclusive search counts as a violation.
+
+**Direct calls.** The router prefers the current leader. So 12% of calls bypass it and go to a random owner under one of the last 16 topologies.
+
+**Verdicts need evidence.** A promise that no check exercised is `UNTESTED`. Counters exposed two blind spots of the first version, which
+had passed everything:
+
+- `calls on split roots` was 0: padded roots were expected to split by size, which the store did not yet do. Splits are now also requested.
+- Recovery after membership changes took 13 to 41 ms, and no resume was refused for a backlog. `node remove` had waited for its moves, so
+  no fault overlapped one. The harness now passes `--no-wait` and throttles the migration to about 8 s.
+
+## Can it fail?
+
+Bugs were planted in scratch copies of the node's jar, with three nodes and at most three rounds each.
+
+| Planted bug | Result |
+|---|---|
+| No read probe | 24 roots not linearizable; the first was a stale read from one owner |
+| No lookup of recorded results | 423 violations, first as repetitions with a new version; nodes also exited |
+| No epoch check, no fence, and resume ignores blockers (one run) | 28 violations of P6, 24 of P4, 1 of P5 |
+
+No such control was run for power loss. The simulator has one.
+
+## Runs on one machine
+
+Five nodes of 1 GiB, on 22 cores that they shared with unrelated work (load average 15 to 140). In order of time, on successive versions.
+
+| Seed | Duration | Operations | Faults | Result |
+|---|---|---|---|---|
+| 1 | 4 min | 528,561 | Process, network, disk | Passed |
+| 2 | 5 min | 731,100 | Membership, drain | Passed, with the blind spots above |
+| 3 | 9 min | 879,323 | Disks, interrupted migrations | Passed |
+| 4 | 11 min | 2,447,861 | All | Answers right; no progress in round 36 (finding 1) |
+| 4 | 21 min | 3,522,722 | All | Answers right; stopped in round 36 by a harness bug (finding 2) |
+| 5 | 10 min | 1,133,797 | All, with cursors and idempotency keys | Histories right; two false alarms (finding 3) |
+
+## Power loss and partitions on separate machines
+
+Five virtual machines with 2 cores each, and `scripts/faults observe` on a sixth for 450 s, at commit fc13e1a. A power loss killed the process
+without closing its sockets and dropped its unsynced writes.
+
+| Fault | Count |
+|---|---|
+| Power loss of all five nodes | 9 |
+| Power loss of one node | 3 |
+| Partition, two nodes from three, 12 s | 9 |
+| One-way partition | 6 |
+| One node cut off from peers and clients | 4 |
+| Wall clock two hours back, then forward | 5 |
+
+All 1,442,751 operations were linearizable, with 69,540 calls on split roots and 1,621 unknown outcomes. No node reported corruption, and none needed an operator.
+
+## Findings
+
+1. **The controller can need an operator after two faults.** n9 was destroyed, its two peers in the controller were partitioned 2 s later, and one
+   of them restarted before they could demote n9. The controller waited for n9, as designed, and arcs that needed its confirmation
+   waited too, although all their owners were up. Their status names no awaited node. The harness was wrong to expect recovery. It
+   now runs `cluster recover`, but only in a round with a destroyed node and a restart, and only if the status still names that node after 10 s.
+2. **Harness bug.** It repeated `cluster recover` until the command refused a node that had meanwhile been removed. It now runs it once.
+3. **Harness bug.** It rejected `OUTCOME_UNKNOWN` for a repetition that timed out after 300 ms, which is a valid answer.
+4. **Throughput collapsed under overload.** See below.
+
+## Overload
+
+`scripts/faults overload`: three nodes of 1 GiB share 2 cores, and four clients without an in-flight limit send 180 pages of 10 KB for every 35
+writes. Single runs.
+
+| Version | Machine | Peak calls/s | At 5 times the peak | After the load drops to a third of the peak |
+|---|---|---|---|---|
+| fc13e1a | Idle 8-core VM | 29,143 | 3,300/s (11%); most calls time out | No success for 10 s |
+| 1a9c273, router sheds load | The same | 27,392 | 8,306/s (30%); refusals take 4.3 s at p99 | No page for 5 s |
+| a3e48db | Shared | 29,623 | 14,721/s (50%); refusals take 4.8 s at p99 | Normal in the fifth second |
+
+Memory stayed within the limit in each (at most 970 MiB resident). In the last run the nodes accepted 58,000 reads/s and delivered 9,000.
+Peer frames fell from 7,000/s to 150/s, so each iteration of the event loop took on about a thousand reads. A third to a half of the reads
+had been sent on to a follower, and about half of the probes were hedged. Admission was bounded only by bytes and by 16,384 pending reads, and a
+connection with unsent output was paused, so the queue moved into socket buffers where nothing could refuse it. Twelve clients that
+stopped reading made 18% of the other calls fail over 30 s.
