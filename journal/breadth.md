@@ -1,0 +1,91 @@
+# Every operation, small and large
+
+## Method
+
+`arcstore bench operations --seconds 1` on three local nodes with `--memory 2g` and one gateway: one call at a time, every answer checked.
+The stall is the longest round trip of a request that needs no work, sent to every node each millisecond during a call; the tables give its
+median over the calls. A page would hide a stall, because the client hedges.
+
+All processes shared a 32-core machine with unrelated builds and tests, at a load average of 58 to 90. The times are therefore inflated and
+noisy, the small rows are barely warmed up, and any call that lasts a second shows a stall of 10 to 30 ms from scheduling alone. Use them
+for ratios only. Memory was not measured.
+
+## Results
+
+Medians in milliseconds, from one run after the changes below. Subtrees and imports have documents of 300 bytes; a deep one has 32 segments.
+
+| Operation | Java | HTTP | Command | Stall (first column with a value) |
+|---|---|---|---|---|
+| put 1 KiB | 9.7 | 25 | 2,187 | 8.2 |
+| get 1 KiB | 2.7 | 12 | 1,438 | 2.0 |
+| patch 1 KiB | 5.6 | 14 | 1,491 | 2.4 |
+| put 409 KiB | 17 | 32 | 1,568 | 5.6 |
+| get 409 KiB | 4.7 | 15 | 1,528 | 1.8 |
+| patch 409 KiB | 14 | 20 | 1,283 | 5.0 |
+| put 4095 KiB | 68 | 134 | 1,372 | 29 |
+| get 4095 KiB | 14 | 34 | 1,285 | 3.9 |
+| patch 4095 KiB | 46 | 58 | 1,475 | 6.2 |
+| batch 1000 x 160 B | 11 | 20 | 2,308 | 4.1 |
+| batch 1000 x 1600 B | 24 | 73 | 1,823 | 6.4 |
+| batch 1000 x 16000 B | 258 | 509 | 2,508 | 60 |
+| read 10 wide | 1.3 | 7.5 | 1,282 | 0.8 |
+| read 10 deep | 1.2 | 6.7 | 1,486 | 0.8 |
+| delete 10 | 3.4 | 7.9 | 1,544 | 1.4 |
+| read 10000 wide | 22 | 97 | 1,809 | 7.2 |
+| read 10000 deep | 30 | 187 | 2,612 | 8.7 |
+| delete 10000 | 6.1 | 11 | 2,044 | 2.8 |
+| read 100000 wide | 234 | 853 | 19,890 | 21 |
+| read 100000 deep | 370 | 1,835 | 22,856 | 17 |
+| delete 100000 | 3.8 | 10 | 1,601 | 1.7 |
+| import 100000 |  |  | 7,471 | 51 |
+| export 100000 |  |  | 8,639 | 47 |
+| import 1000000 |  |  | 27,644 | 248 |
+| export 1000000 |  |  | 14,432 | 46 |
+
+Ten times the size costs at most 12.5 times the time. A recursive delete is one range tombstone, so it does not grow at all.
+
+## Parsing on the event loop
+
+The worst gap was the stall. A leader validated JSON on its event loop, and all three replicas merged a patch there at the same moment, so
+no hedge could avoid it. Writes above 64 KiB are now validated on a worker. A run of log entries merges 64 KiB on the loop; the entry that
+exceeds this is evaluated on a worker while its arc waits. The result does not depend on where it is computed. At most two such tasks run
+at once, since they borrow the threads of cold reads.
+
+The same build with the two thresholds disabled and enabled, alternately on new clusters, through the Java client. Put and batch show the
+gain of validation alone, and patch that of merging alone.
+
+| | Stall on the loop | Stall off the loop | Time on the loop | Time off the loop |
+|---|---|---|---|---|
+| put 4 MiB | 104, 76, 76 | 36, 28, 29 | 144, 116, 120 | 113, 128, 124 |
+| patch 4 MiB | 45, 40, 37 | 12, 11, 16 | 56, 55, 53 | 70, 61, 67 |
+| batch of 16 MB | 211, 111, 175 | 93, 70, 54 | 402, 279, 424 | 329, 541, 379 |
+
+The large patch itself became about 20% slower. One run at a load average of 30 had stalls of 8, 4 and 60 ms.
+
+**A 16 MB batch still stalls a node for longer than the page budget.** A profile of the loop no longer shows parsing, only socket calls and
+whole-message copies: decoding the request, encoding the command, the log record, one frame per follower, and decoding the entry. Removing
+them needs entries that share the buffer of the request, and peer frames sent in slices. Neither was tried.
+
+## The start of a command
+
+A command is mostly the start of a JVM. `get` of one byte, alternately, in seconds:
+
+| | Wall | User CPU | Creation |
+|---|---|---|---|
+| No archive | 1.88, 1.62, 1.46 | 1.46, 1.44, 1.35 | |
+| Dynamic class-data archive | 1.48, 0.89, 1.13 | 1.00, 0.97, 1.01 | 2.6 |
+| AOT cache | 1.30, 1.05, 1.03 | 1.07, 0.97, 1.00 | 5.8 |
+
+The launcher uses the dynamic archive, which gains as much and is cheaper to create. The first successful read-only command writes it, so
+that a failed dump cannot change the exit code of a write. The rest is spread thinly; picocli, whose classes are not archived, takes about a
+third.
+
+## Left as it is
+
+- `read` of 100,000 documents on the command line is ten processes, one per page. `export` streams a subtree in one.
+- `export` above the root scans every arc in turn and filters in the client, so its time follows the size of the cluster. That is why
+  100,000 records take over half as long as a million.
+- Large reads take 4 to 6 times as long through HTTP as through the Java client. Only the HTTP figure includes decoding each coordinate, and
+  writing and parsing the reply. It was not profiled.
+- The profile of `import` is flat, led by JSON parsing. A million records took 8.8 s at a load average of 40. Import does not yield to
+  foreground requests.
