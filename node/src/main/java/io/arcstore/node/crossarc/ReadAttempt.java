@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -28,18 +29,27 @@ import java.util.function.Consumer;
 final class ReadAttempt {
     private final NodeContext context;
     private final PieceRouter router;
+    private final EmptyPieces emptyPieces;
     private final Position root;
     private final long holdId;
     private final long holdNanos;
     private final Consumer<Response> callback;
     private final List<ScanMerger> mergers = new ArrayList<>();
     private final Map<Arc, Long> lastVersions = new LinkedHashMap<>();
+    private final Map<Arc, Scan> emptyScans = new LinkedHashMap<>();
     private final Set<String> nodes = new LinkedHashSet<>();
 
     /** {@code callback} gets a result or a refusal, which is STALE_EPOCH if a piece has changed. */
-    ReadAttempt(NodeContext context, PieceRouter router, Position root, long holdNanos, Consumer<Response> callback) {
+    ReadAttempt(
+            NodeContext context,
+            PieceRouter router,
+            EmptyPieces emptyPieces,
+            Position root,
+            long holdNanos,
+            Consumer<Response> callback) {
         this.context = context;
         this.router = router;
+        this.emptyPieces = emptyPieces;
         this.root = root;
         this.holdId = context.random().nextLong();
         this.holdNanos = holdNanos;
@@ -55,7 +65,7 @@ final class ReadAttempt {
     private void readNextPieces() {
         Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
         for (ScanMerger merger : mergers) {
-            for (Arc piece : merger.takeNextPieces()) {
+            for (Arc piece : takePiecesToScan(merger)) {
                 readers.computeIfAbsent(piece, ignored -> new ArrayList<>()).add(merger);
             }
         }
@@ -65,6 +75,18 @@ final class ReadAttempt {
         } else {
             readPieces(readers, holdNanos, this::readNextPieces);
         }
+    }
+
+    /** A piece that was empty counts as read at the version that it had then. */
+    private List<Arc> takePiecesToScan(ScanMerger merger) {
+        List<Arc> pieces = new ArrayList<>();
+        for (Arc piece : merger.takeNextPieces(next -> emptyPieces.findVersion(next, merger.getScan()) != null)) {
+            Long version = emptyPieces.findVersion(piece, merger.getScan());
+            if (version == null || !version.equals(lastVersions.computeIfAbsent(piece, _ -> version))) {
+                pieces.add(piece);
+            }
+        }
+        return pieces;
     }
 
     private void readPieces(Map<Arc, List<ScanMerger>> readers, long requestedHoldNanos, Runnable onUnchanged) {
@@ -94,6 +116,7 @@ final class ReadAttempt {
             return false;
         }
         if (lastVersions.computeIfAbsent(piece, ignored -> result.lastVersion()) != result.lastVersion()) {
+            lastVersions.keySet().forEach(emptyPieces::removePiece);
             context.counters().increment(Counter.CROSS_ARC_READ_CONFLICTS);
             callback.accept(
                     Response.Refusal.of(ErrorCode.STALE_EPOCH, "arc " + piece.id() + " changed during the read"));
@@ -101,12 +124,18 @@ final class ReadAttempt {
         }
         nodes.addAll(result.nodes());
         for (int index = 0; index < pieceMergers.size(); index++) {
-            pieceMergers.get(index).addResult(piece, result.results().get(index));
+            ScanResult scanResult = result.results().get(index);
+            pieceMergers.get(index).addResult(piece, scanResult);
+            if (scanResult.documents().isEmpty() && !scanResult.hasMore()) {
+                emptyScans.put(piece, pieceMergers.get(index).getScan());
+            }
         }
         return true;
     }
 
     private void sendResult() {
+        emptyScans.forEach(
+                (piece, scan) -> emptyPieces.addResult(piece, scan, Objects.requireNonNull(lastVersions.get(piece))));
         List<ScanResult> results = new ArrayList<>();
         long remainingBytes = BufferedStore.MAX_SCAN_BYTES;
         for (ScanMerger merger : mergers) {

@@ -34,6 +34,7 @@ final class ReadCoordinator {
 
     private final NodeContext context;
     private final PieceRouter router;
+    private final EmptyPieces emptyPieces = new EmptyPieces();
 
     /** For each query with a round in progress, the reads that wait for the next round. */
     private final Map<Query, List<Consumer<Response>>> waitingReads = new HashMap<>();
@@ -102,7 +103,7 @@ final class ReadCoordinator {
                 callback.accept(response);
             }
         };
-        new ReadAttempt(context, router, query.root(), firstHoldNanos << attemptIndex, onResponse)
+        new ReadAttempt(context, router, emptyPieces, query.root(), firstHoldNanos << attemptIndex, onResponse)
                 .start(query.scans(), pieces);
     }
 }

@@ -3,6 +3,7 @@ package io.arcstore.node.crossarc;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Stripe;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +40,11 @@ final class ScanMerger {
                 .collect(Collectors.toCollection(ArrayDeque::new));
     }
 
-    /** Returns the pieces to read next, or none if the result is known. Steps grow, so that empty pieces cost few of them. */
-    List<Arc> takeNextPieces() {
+    /**
+     * Returns the pieces to read next, or none if the result is known. Steps grow, so that empty pieces cost few of them.
+     * A step has as many pieces as there are stripes, not counting those that are expected to be empty.
+     */
+    List<Arc> takeNextPieces(Predicate<Arc> isExpectedEmpty) {
         List<Arc> next = new ArrayList<>();
         if (unreadPieces.isEmpty()) {
             return next;
@@ -49,13 +54,24 @@ final class ScanMerger {
                 || countBefore(entryPoint) > scan.limit()) {
             return next;
         }
+        int minCount = Math.max(1, stepCount);
+        int count = 0;
         while (!unreadPieces.isEmpty()
-                && (next.size() < stepCount
-                        || getEntryPoint(unreadPieces.getFirst()).equals(entryPoint))) {
-            next.add(unreadPieces.removeFirst());
+                && (count < minCount || getEntryPoint(unreadPieces.getFirst()).equals(entryPoint))) {
+            Arc piece = unreadPieces.removeFirst();
+            next.add(piece);
+            if (!isExpectedEmpty.test(piece)) {
+                Stripe stripe = piece.extent().stripe();
+                minCount = Math.max(minCount, stripe == null ? 1 : stripe.count());
+                count++;
+            }
         }
         stepCount++;
         return next;
+    }
+
+    Scan getScan() {
+        return scan;
     }
 
     Scan clipScan(Arc piece) {

@@ -58,7 +58,9 @@ class ScanMergerTest {
     private static List<Arc> readPieces(
             ScanMerger merger, List<StoredDocument> documents, Supplier<Integer> maxCounts) {
         List<Arc> readPieces = new ArrayList<>();
-        for (List<Arc> next = merger.takeNextPieces(); !next.isEmpty(); next = merger.takeNextPieces()) {
+        for (List<Arc> next = merger.takeNextPieces(_ -> false);
+                !next.isEmpty();
+                next = merger.takeNextPieces(_ -> false)) {
             for (Arc piece : next) {
                 Stream<StoredDocument> held =
                         documents.stream().filter(document -> piece.extent().contains(document.position()));

@@ -1,5 +1,10 @@
 package io.arcstore.verification.simulation;
 
+import io.arcstore.protocol.PieceRequest;
+import java.util.Set;
+import java.util.TreeSet;
+import io.arcstore.protocol.PeerMessage;
+
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -129,6 +134,34 @@ class GiantRootTest {
         assertThat(listPieces().stream().flatMap(arc -> arc.owners().stream()).distinct())
                 .hasSize(12);
         checker.awaitConvergence();
+    }
+
+    @Test
+    void emptiedPiecesAreNotScannedAgainUntilTheyChange() {
+        IntStream.range(0, 60).forEach(id -> client.put(ORDERS + "/" + id, "1").awaitValue());
+        IntStream.range(1, 6).forEach(index -> cluster.getOperator().orderRangeSplit(ORDERS + "/" + 10 * index).awaitValue());
+        IntStream.range(5, 60).forEach(id -> client.delete(ORDERS + "/" + id).awaitValue());
+        cluster.runFor(30 * SECOND);
+        assertThat(readLastOrder()).isEqualTo(ORDERS + "/4");
+        Set<Long> scannedArcIds = new TreeSet<>();
+        cluster.getNetwork().addObserver(envelope -> {
+            if (envelope.message() instanceof PeerMessage.Call call && call.request() instanceof PieceRequest.ReadPiece read && !read.scans().isEmpty()) {
+                scannedArcIds.add(read.arcId());
+            }
+        });
+        long emptiedArcId = cluster.getInspector().getArc(ORDERS + "/35").id();
+
+        assertThat(readLastOrder()).isEqualTo(ORDERS + "/4");
+        assertThat(scannedArcIds).doesNotContain(emptiedArcId);
+
+        client.put(ORDERS + "/35", "1").awaitValue();
+        assertThat(readLastOrder()).isEqualTo(ORDERS + "/35");
+        assertThat(scannedArcIds).contains(emptiedArcId);
+    }
+
+    private String readLastOrder() {
+        SubringQuery query = SubringQuery.ofDescendants(ORDERS, 1, 1, true);
+        return client.read(List.of(query)).awaitValue().subrings().getFirst().documents().getFirst().getCoordinate().toString();
     }
 
     /** Sends enough writes for the root to count as hot, and then as few as keep it hot until its pieces have moved. */
