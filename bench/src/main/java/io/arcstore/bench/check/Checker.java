@@ -179,16 +179,23 @@ public final class Checker {
     public long[] getAcknowledgedOrderIds(Root root) {
         Partition partition = getPartition(root);
         int slot = getSlot(root);
+        int sentCount;
         synchronized (partition) {
-            LongStream written = IntStream.rangeClosed(1, partition.orders.getSentCount(slot))
-                    .filter(sequence -> partition.orders.getOutcome(slot, sequence) == Outcome.ACKNOWLEDGED)
-                    .mapToLong(this::getRevision);
-            return LongStream.concat(LongStream.rangeClosed(1, dataset.getPreloadedOrderCount(root)), written)
-                    .map(revision -> -dataset.getOrderId(root, revision))
-                    .sorted()
-                    .map(negatedId -> -negatedId)
-                    .toArray();
+            sentCount = partition.orders.getSentCount(slot);
         }
+        // The lock is taken for each order, because traffic may be running while millions of them are listed.
+        LongStream written = IntStream.rangeClosed(1, sentCount)
+                .filter(sequence -> {
+                    synchronized (partition) {
+                        return partition.orders.getOutcome(slot, sequence) == Outcome.ACKNOWLEDGED;
+                    }
+                })
+                .mapToLong(this::getRevision);
+        return LongStream.concat(LongStream.rangeClosed(1, dataset.getPreloadedOrderCount(root)), written)
+                .map(revision -> -dataset.getOrderId(root, revision))
+                .sorted()
+                .map(negatedId -> -negatedId)
+                .toArray();
     }
 
     /**

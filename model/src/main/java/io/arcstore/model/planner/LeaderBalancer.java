@@ -1,5 +1,7 @@
 package io.arcstore.model.planner;
 
+import io.arcstore.model.Arc;
+
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -52,6 +54,10 @@ final class LeaderBalancer {
     }
 
     private boolean isBetterLeader(PlannedArc arc, PlannedNode owner) {
+        if (arc.getId() == Arc.CONTROLLER_ID) {
+            // A new leader of the controller has to measure all rates again.
+            return false;
+        }
         return rule.isHot(arc.load)
                 ? rule.shouldMove(arc.load, excessRates[arc.leader.index], excessRates[owner.index])
                 : PlannedNode.compareCounts(leaderCounts, arc.leader, owner) > 0;

@@ -80,6 +80,17 @@ class RebalancingTest {
     }
 
     @Test
+    void balancingKeepsTheLeaderOfTheController() {
+        ClusterModel cluster = createFilledCluster();
+        String leaderId = cluster.placements.get(Arc.CONTROLLER_ID).preferredLeader();
+
+        cluster.updateMember(leaderId, 0.3, false);
+        cluster.runUntilStable();
+
+        assertThat(cluster.placements.get(Arc.CONTROLLER_ID).preferredLeader()).isEqualTo(leaderId);
+    }
+
+    @Test
     void committedPlanLeavesNothingToMove() {
         ClusterModel cluster = createFilledCluster();
         cluster.members.addAll(createMembers(24, 27, 1));

@@ -1,10 +1,5 @@
 package io.arcstore.verification.simulation;
 
-import io.arcstore.protocol.PieceRequest;
-import java.util.Set;
-import java.util.TreeSet;
-import io.arcstore.protocol.PeerMessage;
-
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +10,8 @@ import io.arcstore.model.PositionCodec;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.CounterValue;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.Document;
@@ -30,6 +27,8 @@ import io.arcstore.verification.simulation.environment.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -139,13 +138,18 @@ class GiantRootTest {
     @Test
     void emptiedPiecesAreNotScannedAgainUntilTheyChange() {
         IntStream.range(0, 60).forEach(id -> client.put(ORDERS + "/" + id, "1").awaitValue());
-        IntStream.range(1, 6).forEach(index -> cluster.getOperator().orderRangeSplit(ORDERS + "/" + 10 * index).awaitValue());
+        IntStream.range(1, 6)
+                .forEach(index -> cluster.getOperator()
+                        .orderRangeSplit(ORDERS + "/" + 10 * index)
+                        .awaitValue());
         IntStream.range(5, 60).forEach(id -> client.delete(ORDERS + "/" + id).awaitValue());
         cluster.runFor(30 * SECOND);
         assertThat(readLastOrder()).isEqualTo(ORDERS + "/4");
         Set<Long> scannedArcIds = new TreeSet<>();
         cluster.getNetwork().addObserver(envelope -> {
-            if (envelope.message() instanceof PeerMessage.Call call && call.request() instanceof PieceRequest.ReadPiece read && !read.scans().isEmpty()) {
+            if (envelope.message() instanceof PeerMessage.Call call
+                    && call.request() instanceof PieceRequest.ReadPiece read
+                    && !read.scans().isEmpty()) {
                 scannedArcIds.add(read.arcId());
             }
         });
@@ -161,7 +165,14 @@ class GiantRootTest {
 
     private String readLastOrder() {
         SubringQuery query = SubringQuery.ofDescendants(ORDERS, 1, 1, true);
-        return client.read(List.of(query)).awaitValue().subrings().getFirst().documents().getFirst().getCoordinate().toString();
+        return client.read(List.of(query))
+                .awaitValue()
+                .subrings()
+                .getFirst()
+                .documents()
+                .getFirst()
+                .getCoordinate()
+                .toString();
     }
 
     /** Sends enough writes for the root to count as hot, and then as few as keep it hot until its pieces have moved. */
