@@ -1,7 +1,6 @@
 package io.arcstore.model.planner;
 
 import io.arcstore.model.Arc;
-
 import java.util.Arrays;
 import java.util.Comparator;
 
