@@ -1,0 +1,49 @@
+package io.arcstore.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.store.SharedLog;
+import io.arcstore.protocol.wire.Codec;
+import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.Hello;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Codecs follow from record declarations, so an edit of a record can change a released format without notice. */
+class FormatSchemaTest {
+    @Test
+    void storedRecordsKeepTheSchemaOfVersion1() throws Exception {
+        Class<?> snapshotHeader = Class.forName("io.arcstore.node.snapshot.SnapshotHeader");
+        assertSchema(
+                "stored-1.txt",
+                Stream.of(ArcState.class, Command.class, SharedLog.LogRecord.class, TopologyDelta.class, snapshotHeader)
+                        .map(Codec::of));
+    }
+
+    @Test
+    void framesKeepTheSchemaOfTheirVersion() throws IOException {
+        assertSchema(
+                "wire-" + Frames.VERSION + ".txt",
+                Stream.of(Codec.of(Hello.class), Frames.HELLO_REPLY, Frames.REQUEST, Frames.RESPONSE, Frames.PEER));
+    }
+
+    private static void assertSchema(String fileName, Stream<Codec<?>> codecs) throws IOException {
+        List<String> definitions = codecs.flatMap(
+                        codec -> codec.describeSchema().lines())
+                .distinct()
+                .sorted()
+                .toList();
+        Path actual = Files.write(Path.of("target", fileName), definitions);
+
+        assertThat(actual)
+                .as("a changed format needs a new version, and a migration if it is stored; see docs/formats.md")
+                .hasSameTextualContentAs(Path.of("src/test/resources/schemas", fileName));
+    }
+}
