@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -123,12 +124,14 @@ public final class BenchCommand implements Callable<Integer> {
                 .withIoThreadCount(ioThreadCount)
                 .withMaxInFlightRequests(2 * Trial.MAX_IN_FLIGHT_COUNT));
         // The operating system also reports the CPU time of a paused node, and reading it costs the nodes nothing.
+        // If every shard asked every node for its status, the bursts of answers would dominate the percentiles.
+        boolean pollsStatus = settings.getShard().count() == 1;
         return new ArcstoreDriver(
                 client,
                 settings.getDataset(),
                 () -> cluster.findDirectory()
                         .map(directory -> ProcessCpu.getCpuNanos(new LocalNodes(directory).findProcesses()))
-                        .orElseGet(() -> ArcstoreDriver.fetchCpuNanos(client)));
+                        .orElseGet(() -> pollsStatus ? ArcstoreDriver.fetchCpuNanos(client) : Map.of()));
     }
 
     private Driver openPeer(Peer peer, ReadGuarantee guarantee) throws SQLException {

@@ -14,7 +14,8 @@ public sealed interface PieceRequest extends Request {
     Extent extent();
 
     /**
-     * A linearizable read, answered with a {@link Response.PieceResult}.
+     * A read, answered with a {@link Response.PieceResult}. It is linearizable only without scans: the results of scans
+     * count once a later read without scans has returned the same version.
      *
      * @param holdNanos how long a leader then commits nothing on behalf of {@code holdId}; 0 releases that hold
      */

@@ -82,8 +82,17 @@ public sealed interface Response
 
     /** The configuration of a node. {@code clusterId} is null before it belongs to a cluster. */
     record NodeDescription(Member member, @Nullable String clusterId) implements Response {}
-    /** The part of one piece in a read. {@code lastVersion} changes with every write that its arc applies. */
-    record PieceResult(long lastVersion, List<String> nodes, List<ScanResult> results) implements Response {}
+
+    /**
+     * The part of one piece in a read. {@code lastVersion} changes with every write that its arc applies.
+     *
+     * @param leaderHint where to send the next read, because only the leader can hold commits
+     */
+    record PieceResult(
+            long lastVersion,
+            List<String> nodes,
+            List<ScanResult> results,
+            @Nullable String leaderHint) implements Response {}
 
     /** The piece is prepared. */
     record VoteResult(Vote vote) implements Response {}

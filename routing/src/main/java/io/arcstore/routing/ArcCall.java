@@ -50,6 +50,11 @@ abstract class ArcCall extends Call {
         return hasUnansweredAttempt || !pendingAttempts.isEmpty();
     }
 
+    /** Returns whether an attempt was lost or answered with OUTCOME_UNKNOWN, so that no answer will settle it. */
+    final boolean hasUnansweredAttempt() {
+        return hasUnansweredAttempt;
+    }
+
     /** Records the proof that no attempt so far has had or will have an effect. */
     final void dismissAttempts() {
         hasUnansweredAttempt = false;
@@ -112,7 +117,7 @@ abstract class ArcCall extends Call {
         } else if (response instanceof Response.WriteResult result) {
             learnProgress(attempt, route, result.topologyEpoch(), result.appliedIndex(), nowNanos);
         }
-        selection.onResult(attempt, route, nowNanos);
+        selection.onResult(attempt, response, route, nowNanos);
         complete(arc, response);
     }
 

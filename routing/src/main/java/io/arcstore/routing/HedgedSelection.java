@@ -1,5 +1,6 @@
 package io.arcstore.routing;
 
+import io.arcstore.protocol.Response;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,11 @@ final class HedgedSelection extends OwnerSelection {
     private static final long CONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int DELAYS_UNTIL_OVERDUE = 25;
     private static final int READS_PER_CONNECTION_CHECK = 64;
+    private static final int DELAY_PER_CROSS_ARC_LATENCY = 3;
+    private static final int CROSS_ARC_SMOOTHING_READS = 8;
+
+    /** A second coordinator makes the reads of a split root conflict, so they are late only by their own standard. */
+    private long minDelayNanos;
 
     HedgedSelection(RouterContext context) {
         super(context);
@@ -27,6 +33,7 @@ final class HedgedSelection extends OwnerSelection {
     @Override
     @Nullable
     Peer selectPeer(Call call, Route route, long nowNanos) {
+        minDelayNanos = DELAY_PER_CROSS_ARC_LATENCY * route.crossArcLatencyNanos;
         if (call.pendingAttempts.isEmpty()) {
             return selectHealthiest(call, route, nowNanos);
         }
@@ -66,12 +73,18 @@ final class HedgedSelection extends OwnerSelection {
     }
 
     @Override
-    void onResult(Attempt attempt, Route route, long nowNanos) {
+    void onResult(Attempt attempt, Response response, Route route, long nowNanos) {
         long latencyNanos = nowNanos - attempt.sentNanos;
         if (latencyNanos <= context.hedgePolicy().getDelayNanos()) {
             attempt.peer.onTimelyRead(nowNanos);
         }
-        context.hedgePolicy().recordRead(latencyNanos);
+        boolean isCrossArc = response instanceof Response.ReadResult result
+                && result.nodes().size() > route.arc.owners().size();
+        long sampleNanos = isCrossArc ? Math.min(latencyNanos, 2 * getDelayNanos(attempt.peer)) : 0;
+        route.crossArcLatencyNanos += (sampleNanos - route.crossArcLatencyNanos) / CROSS_ARC_SMOOTHING_READS;
+        if (!isCrossArc) {
+            context.hedgePolicy().recordRead(latencyNanos);
+        }
         if (++route.readCount % READS_PER_CONNECTION_CHECK == 0) {
             connectToOwners(route, nowNanos);
         }
@@ -106,7 +119,8 @@ final class HedgedSelection extends OwnerSelection {
 
     /** Allows for the connection and its handshake when the peer has never answered. */
     private long getDelayNanos(Peer peer) {
-        return Math.max(context.hedgePolicy().getDelayNanos(), peer.isConnected() ? 0 : CONNECT_DELAY_NANOS);
+        return Math.max(
+                context.hedgePolicy().getDelayNanos(), peer.isConnected() ? minDelayNanos : CONNECT_DELAY_NANOS);
     }
 
     private static Attempt getNewestAttempt(Call call) {

@@ -1,5 +1,6 @@
 package io.arcstore.routing;
 
+import io.arcstore.protocol.Response;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,10 @@ final class LeaderSelection extends OwnerSelection {
     }
 
     @Override
-    void onResult(Attempt attempt, Route route, long nowNanos) {
-        route.setLeader(attempt.peer.nodeId);
+    void onResult(Attempt attempt, Response response, Route route, long nowNanos) {
+        // A follower also answers the read of a piece.
+        String hint = response instanceof Response.PieceResult result ? result.leaderHint() : null;
+        route.setLeader(hint == null ? attempt.peer.nodeId : hint);
     }
 
     private @Nullable Peer selectPolledPeer(Call call, Route route, long nowNanos) {

@@ -1,5 +1,6 @@
 package io.arcstore.routing;
 
+import io.arcstore.protocol.Response;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -26,7 +27,7 @@ abstract class OwnerSelection {
     abstract long getWakeNanos(Call call, long nowNanos);
 
     /** Updates the hints after a result. */
-    abstract void onResult(Attempt attempt, Route route, long nowNanos);
+    abstract void onResult(Attempt attempt, Response response, Route route, long nowNanos);
 
     /** Excludes {@code peer} until the call has backed off. */
     final void onRefusal(Call call, Peer peer, long nowNanos) {

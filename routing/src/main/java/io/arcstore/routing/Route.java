@@ -29,6 +29,9 @@ final class Route {
     int pollCount;
     long readCount;
 
+    /** The mean latency of the reads that an owner of this arc coordinated across arcs; other reads count as 0. */
+    long crossArcLatencyNanos;
+
     Route(Arc arc) {
         this.arc = arc;
     }

@@ -1,5 +1,6 @@
 package io.arcstore.routing;
 
+import java.util.concurrent.TimeUnit;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Mutation;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteCall extends ArcCall {
     private static final long NO_ARC = -1;
+
+    /** Until this age, a call with a stale floor waits for its pending attempts instead of ending with OUTCOME_UNKNOWN. */
+    private static final long STALE_FLOOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final RequestId id;
     private final WritePlan plan;
@@ -81,7 +85,9 @@ final class WriteCall extends ArcCall {
     }
 
     private Response.@Nullable Refusal resolveStaleFloor(Request.Write write, Response.Refusal refusal) {
-        if (write.isRetry() && mayBeApplied()) {
+        // A pending attempt can still be answered, with its result or with the proof that it had no effect.
+        boolean mayBeSettled = !hasUnansweredAttempt() && dispatcher.getNanos() - startNanos < STALE_FLOOR_TIMEOUT_NANOS;
+        if (write.isRetry() && mayBeApplied() && !mayBeSettled) {
             return Response.Refusal.of(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "an attempt had no answer, and arc " + write.arcId()

@@ -101,6 +101,21 @@ class WriteOutcomeTest {
     }
 
     @Test
+    void staleFloorOfARetryAwaitsThePendingFirstAttempt() {
+        Response staleFloor = new Response.Refusal(ErrorCode.STALE_FLOOR, "", false, 1, 900, null, List.of());
+        fixture.startWrite(PUT);
+        Sent first = fixture.takeRequest("n1");
+        fixture.advanceMillis(110);
+        fixture.sendResponse(fixture.takeRequest("n2"), staleFloor);
+        fixture.sendResponse(first, Response.Refusal.of(ErrorCode.NOT_OWNER, ""));
+        fixture.advanceMillis(10);
+
+        Request.Write next = fixture.takeRequest("n2").asWrite();
+        assertThat(next.floorIndex()).isEqualTo(900);
+        assertThat(next.isRetry()).isFalse();
+    }
+
+    @Test
     void floorIndexFallsToTheSplitIndexInAnotherArc() {
         raiseFloorIndex(50);
         fixture.startWrite(PUT);

@@ -17,7 +17,10 @@ import java.util.function.Consumer;
 /** Asks every member of one topology for its status, and lists those that are on another epoch or have a backlog. */
 final class ResumeCheck {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** A member that is behind is asked again, because the latest epoch may still be on its way. */
+    /**
+     * A member that is behind is asked again, because the latest epoch may still be on its way. So is one whose call fails
+     * quickly, because an idle connection that a past partition broke is noticed only when it is used.
+     */
     private static final int MAX_ATTEMPTS = 4;
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -44,15 +47,16 @@ final class ResumeCheck {
     }
 
     private void requestStatus(String nodeId, int attempt) {
+        long startNanos = host.getScheduler().getNanos();
         host.call(nodeId, new Request.GetNodeStatus(), TIMEOUT_NANOS, response -> {
+            boolean needsRetry = host.getScheduler().getNanos() - startNanos < TIMEOUT_NANOS / MAX_ATTEMPTS;
             if (response instanceof Response.NodeStatus status) {
                 statuses.put(nodeId, status);
-                if (status.epoch() < topology.getEpoch() && attempt < MAX_ATTEMPTS) {
-                    host.getScheduler().schedule(RETRY_DELAY_NANOS, () -> requestStatus(nodeId, attempt + 1));
-                    return;
-                }
+                needsRetry = status.epoch() < topology.getEpoch();
             }
-            if (--awaitedCount == 0) {
+            if (needsRetry && attempt < MAX_ATTEMPTS) {
+                host.getScheduler().schedule(RETRY_DELAY_NANOS, () -> requestStatus(nodeId, attempt + 1));
+            } else if (--awaitedCount == 0) {
                 host.compute(this::findBlockers, onComplete);
             }
         });

@@ -132,7 +132,7 @@ final class BackupSnapshots {
             if (read.scan().limit() > 0 && !results.getFirst().hasMore()) {
                 releaseSnapshot(key, retained);
             }
-            responder.accept(new Response.PieceResult(read.lastVersion(), List.of(context.nodeId()), results));
+            responder.accept(new Response.PieceResult(read.lastVersion(), List.of(context.nodeId()), results, null));
         });
     }
 

@@ -34,14 +34,21 @@ final class PieceReader {
         this.holds = new CommitHolds(context.scheduler());
     }
 
-    /** The read includes every committed write to the root with {@code rootHash}, which may stand for all roots. */
+    /** A read without scans includes every committed write to the root with {@code rootHash}, which may stand for all roots. */
     void onRead(ReadPiece read, long rootHash, Consumer<Response> responder) {
         context.counters().increment(Counter.READS);
         ArcReplica replica = replicas.find(read.arcId());
         if (replica == null) {
             responder.accept(refusals.createNotOwner(read.arcId(), read.root(), "has no replica of"));
+            return;
+        }
+        PendingRead pending = new PendingRead(replica, read, rootHash, responder);
+        ArcStateMachine machine = replica.findMachine();
+        if (machine != null && !read.scans().isEmpty() && replica.getRaft().isEstablishedLeader()) {
+            // If this leader is deposed and its state is stale, the confirmed validation finds a later version.
+            pending.onPassed(machine);
         } else {
-            confirmer.confirm(new PendingRead(replica, read, rootHash, responder));
+            confirmer.confirm(pending);
         }
     }
 
@@ -96,7 +103,8 @@ final class PieceReader {
         private void respond(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
             if (isCurrent(machine)) {
                 getReplica().countRead();
-                responder.accept(new Response.PieceResult(lastVersion, getNodes(), results));
+                responder.accept(new Response.PieceResult(
+                        lastVersion, getNodes(), results, getReplica().getRaft().getLeaderId()));
             } else {
                 restartBarrier();
             }

@@ -81,7 +81,7 @@ final class PieceRouter {
         router.callStripe(
                 Position.max(root, extent.interval().start()),
                 stripe == null ? 0 : stripe.index(),
-                request instanceof PieceRequest.ReadPiece ? ArcTarget.ANY_OWNER : ArcTarget.LEADER,
+                ArcTarget.LEADER,
                 arc -> arc.id() == request.arcId() && arc.extent().equals(extent) ? request : null,
                 CALL_TIMEOUT_NANOS,
                 callback);

@@ -36,16 +36,11 @@ public final class ReadConfirmer {
     /** How long a barrier waits for entries, which may never commit, before it probes again. */
     private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
-    /**
-     * A round is hedged after this many sweeps, or half as many if its witness is silent. Sweeps are counted instead of
-     * time, so that a busy event loop does not take its own delay for that of the witness.
-     */
-    private static final int HEDGE_SWEEPS = 6;
-
     private static final int MAX_PROBING_BARRIERS = 16_384;
 
     private final NodeContext context;
     private final DeferredTask sweepTask;
+    private final ProbeHedgePolicy hedgePolicy = new ProbeHedgePolicy();
     private final Map<String, Round> openRounds = new LinkedHashMap<>();
     private final Map<Long, Round> sentRounds = new LinkedHashMap<>();
     /** For each slow witness, its round that is overdue. */
@@ -67,7 +62,12 @@ public final class ReadConfirmer {
         final List<Probe> probes = new ArrayList<>();
         final List<ProbeQuery> queries = new ArrayList<>();
         long sentNanos;
+        /**
+         * The age, in which a sweep with a silent witness counts twice. Sweeps are counted instead of time, so that a busy
+         * event loop does not take its own delay for that of the witness.
+         */
         int sweepCount;
+
         boolean isHedged;
 
         Round(String witnessId) {
@@ -112,6 +112,7 @@ public final class ReadConfirmer {
         }
         sentRounds.remove(reply.round());
         witnessesSinceSweep.add(witnessId);
+        hedgePolicy.recordReply(round.sweepCount);
         overdueRounds.remove(witnessId);
         for (int index = 0; index < round.probes.size(); index++) {
             Probe probe = round.probes.get(index);
@@ -295,7 +296,7 @@ public final class ReadConfirmer {
         long nowNanos = context.getNanos();
         for (Round round : sentRounds.values()) {
             round.sweepCount += witnessesSinceSweep.contains(round.witnessId) ? 1 : 2;
-            if (!round.isHedged && round.sweepCount >= HEDGE_SWEEPS) {
+            if (!round.isHedged && hedgePolicy.admitHedge(round.sweepCount)) {
                 hedge(round);
             }
         }
