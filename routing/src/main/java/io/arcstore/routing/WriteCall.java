@@ -1,12 +1,12 @@
 package io.arcstore.routing;
 
-import java.util.concurrent.TimeUnit;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,8 @@ final class WriteCall extends ArcCall {
 
     private Response.@Nullable Refusal resolveStaleFloor(Request.Write write, Response.Refusal refusal) {
         // A pending attempt can still be answered, with its result or with the proof that it had no effect.
-        boolean mayBeSettled = !hasUnansweredAttempt() && dispatcher.getNanos() - startNanos < STALE_FLOOR_TIMEOUT_NANOS;
+        boolean mayBeSettled =
+                !hasUnansweredAttempt() && dispatcher.getNanos() - startNanos < STALE_FLOOR_TIMEOUT_NANOS;
         if (write.isRetry() && mayBeApplied() && !mayBeSettled) {
             return Response.Refusal.of(
                     ErrorCode.OUTCOME_UNKNOWN,

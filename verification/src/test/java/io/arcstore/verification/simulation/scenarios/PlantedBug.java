@@ -46,7 +46,7 @@ enum PlantedBug implements Runnable {
             case SKIP_EPOCH_CHECK_AT_APPLY ->
                 List.of(replaceCalls("node.state.ArcStateMachine", "screenWrite", ConstantDescs.NULL));
             case SKIP_FENCE_CHECK_AT_APPLY -> List.of(replaceCalls("node.state.ArcStateMachine", "isClosed", 0));
-            case RESUME_AROUND_PEER -> List.of(replaceCalls("node.controller.ResumeCheck", "isEmpty", 1));
+            case RESUME_AROUND_PEER -> List.of(replaceCalls("protocol.ResumeBlockers", "isEmpty", 1));
             case APPLY_RETRY_TWICE ->
                 List.of(
                         replaceCalls("node.state.ArcStateMachine", "find", ConstantDescs.NULL),
