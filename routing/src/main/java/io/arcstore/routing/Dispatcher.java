@@ -1,6 +1,7 @@
 package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
@@ -95,6 +96,9 @@ final class Dispatcher {
         long nowNanos = getNanos();
         if (attempt != null) {
             attempt.peer.onAnswer(attempt.sentNanos, attempt.queueLength, nowNanos);
+            if (response instanceof Response.Refusal refusal && refusal.code() == ErrorCode.OVERLOADED) {
+                attempt.peer.queue.recordOverload(attempt.queueLength, nowNanos);
+            }
             attempt.call.onResponse(attempt, response, nowNanos);
             advance(attempt.call, nowNanos);
             return;

@@ -3,6 +3,7 @@ package io.arcstore.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Response;
 import io.arcstore.routing.RouterFixture.Sent;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ class OverloadTest {
     private final Map<String, Long> busyUntilNanos = new HashMap<>();
     private final Set<ErrorCode> errorCodes = EnumSet.noneOf(ErrorCode.class);
     private int successCount;
+    private int nodeRefusalCount;
+    private long maxWaitNanos = Long.MAX_VALUE;
 
     @ParameterizedTest
     @ValueSource(ints = {2, 5, 20})
@@ -37,6 +40,15 @@ class OverloadTest {
         resetCounts();
         offerLoad(1, 2000);
         assertThat(errorCodes).isEmpty();
+    }
+
+    @Test
+    void afterARefusalByANodeTheClientRefusesMostOfTheExcessItself() {
+        maxWaitNanos = 600 * SERVICE_NANOS;
+        offerLoad(5 * CAPACITY_PER_MILLI, 4000);
+
+        assertThat(successCount).isGreaterThan(4000 * CAPACITY_PER_MILLI * 9 / 10);
+        assertThat(nodeRefusalCount).isBetween(1, successCount / 10);
     }
 
     @Test
@@ -76,6 +88,11 @@ class OverloadTest {
             Sent request = fixture.sent.remove();
             long endNanos =
                     Math.max(fixture.getNanos(), busyUntilNanos.getOrDefault(request.node(), 0L)) + SERVICE_NANOS;
+            if (endNanos - fixture.getNanos() > maxWaitNanos) {
+                nodeRefusalCount++;
+                fixture.router.onResponse(request.callId(), Response.Refusal.of(ErrorCode.OVERLOADED, "full"));
+                continue;
+            }
             busyUntilNanos.put(request.node(), endNanos);
             fixture.schedule(endNanos - fixture.getNanos(), () -> fixture.answerRead(request));
         }

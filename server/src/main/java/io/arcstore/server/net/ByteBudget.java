@@ -1,7 +1,9 @@
 package io.arcstore.server.net;
 
-/** The bytes that several connections hold together. The last addition may exceed the limit by one frame. */
+/** The bytes that several connections hold together. At the limit new work stops; at the hard limit finished work is dropped. */
 final class ByteBudget {
+    private static final int HARD_LIMIT_FACTOR = 2;
+
     private final long limitBytes;
     private long usedBytes;
 
@@ -15,5 +17,9 @@ final class ByteBudget {
 
     boolean isExhausted() {
         return usedBytes >= limitBytes;
+    }
+
+    boolean isOverHardLimit() {
+        return usedBytes >= HARD_LIMIT_FACTOR * limitBytes;
     }
 }

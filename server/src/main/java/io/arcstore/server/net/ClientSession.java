@@ -12,6 +12,8 @@ import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.net.RequestBudget.Reservation;
 import io.arcstore.server.security.ClientAuthorizer;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientSession implements Session {
     private static final long PAUSE_UNSENT_BYTES = 4 << 20;
     private static final long MAX_UNSENT_BYTES = 32 << 20;
-    /** While the output budget is exhausted, only a client with less unsent output than this is served. */
+    /** Whatever the other clients hold, one with less unsent output than this is served. */
     private static final long GUARANTEED_UNSENT_BYTES = 64 << 10;
 
     private static final Codec<Long> CALL_ID = Codec.of(Long.class);
@@ -36,12 +38,14 @@ final class ClientSession implements Session {
     private final Connection connection;
     private final Shared shared;
     private final ClientAuthorizer authorizer;
+    private final Queue<RequestScheduler.WaitingRequest> waitingRequests = new ArrayDeque<>();
     private @Nullable Reservation largeFrameReservation;
 
     /** What all client sessions of a node have in common. */
     record Shared(
             NodeLoop loop,
             RequestBudget requestBudget,
+            RequestScheduler requestScheduler,
             ByteBudget outputBudget,
             ProcessMetrics metrics,
             BiConsumer<Request, Consumer<Response>> requestHandler) {}
@@ -89,22 +93,17 @@ final class ClientSession implements Session {
             sendResponse(callId, Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage())));
             return;
         }
-        long startNanos = System.nanoTime();
-        boolean isWrite = request instanceof Request.Write;
-        boolean isTimed = isWrite || request instanceof Request.Read;
-        shared.requestHandler().accept(request, response -> {
-            reservation.release();
-            if (isTimed) {
-                shared.metrics().recordDuration(isWrite, startNanos);
-            }
-            boolean isDropped = isDroppable(response) && hasUnsentBytes(MAX_UNSENT_BYTES);
-            sendResponse(callId, isDropped ? TOO_MUCH_OUTPUT : authorizer.filterResponse(response));
-        });
+        Call call = new Call(callId, request, reservation);
+        if (call.isReadOrWrite()) {
+            shared.requestScheduler().submitRequest(call, waitingRequests);
+        } else {
+            shared.requestHandler().accept(request, call);
+        }
     }
 
     @Override
     public void onUnsentBytesChanged() {
-        connection.setReading(!hasUnsentBytes(PAUSE_UNSENT_BYTES));
+        connection.setReading(!isBehind());
     }
 
     @Override
@@ -129,9 +128,15 @@ final class ClientSession implements Session {
                 || response instanceof Response.NodeStatus;
     }
 
-    private boolean hasUnsentBytes(long limitBytes) {
-        return connection.getUnsentBytes()
-                > (shared.outputBudget().isExhausted() ? GUARANTEED_UNSENT_BYTES : limitBytes);
+    /** Returns whether the client reads too slowly to be given more. Output of this iteration alone does not count. */
+    private boolean isBehind() {
+        long limitBytes = shared.outputBudget().isExhausted() ? GUARANTEED_UNSENT_BYTES : PAUSE_UNSENT_BYTES;
+        return connection.getBlockedBytes() > limitBytes;
+    }
+
+    private boolean isOutputFull() {
+        long limitBytes = shared.outputBudget().isOverHardLimit() ? GUARANTEED_UNSENT_BYTES : MAX_UNSENT_BYTES;
+        return connection.getUnsentBytes() > limitBytes;
     }
 
     private void sendResponse(long callId, Response response) {
@@ -139,5 +144,63 @@ final class ClientSession implements Session {
             shared.metrics().countError(refusal.code().name());
         }
         connection.send(output -> Frames.writeFrame(Frames.RESPONSE, new ResponseFrame(callId, response), output));
+    }
+
+    /** One authorized request, until its response. */
+    private final class Call implements RequestScheduler.WaitingRequest, Consumer<Response> {
+        private final long arrivalNanos = System.nanoTime();
+        private final long callId;
+        private final Request request;
+        private final Reservation reservation;
+        private @Nullable Runnable onAnswered;
+
+        Call(long callId, Request request, Reservation reservation) {
+            this.callId = callId;
+            this.request = request;
+            this.reservation = reservation;
+        }
+
+        boolean isReadOrWrite() {
+            return isRead() || request instanceof Request.Write;
+        }
+
+        @Override
+        public boolean isRead() {
+            return request instanceof Request.Read;
+        }
+
+        @Override
+        public long getArrivalNanos() {
+            return arrivalNanos;
+        }
+
+        @Override
+        public boolean isDeliverable() {
+            return !connection.isClosed() && !isBehind();
+        }
+
+        @Override
+        public void start(Runnable listener) {
+            onAnswered = listener;
+            shared.requestHandler().accept(request, this);
+        }
+
+        @Override
+        public void refuse() {
+            accept(TOO_MANY_REQUESTS);
+        }
+
+        @Override
+        public void accept(Response response) {
+            reservation.release();
+            if (onAnswered != null) {
+                onAnswered.run();
+            }
+            if (isReadOrWrite()) {
+                shared.metrics().recordDuration(!isRead(), arrivalNanos);
+            }
+            boolean isDropped = isDroppable(response) && isOutputFull();
+            sendResponse(callId, isDropped ? TOO_MUCH_OUTPUT : authorizer.filterResponse(response));
+        }
     }
 }

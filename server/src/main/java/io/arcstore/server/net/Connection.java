@@ -25,6 +25,8 @@ final class Connection extends ByteToMessageDecoder {
     static final int HANDSHAKE_TIMEOUT_TICKS = 5;
     /** How long a large frame may take to arrive, and how long one output buffer may take to leave. */
     static final int TRANSFER_TIMEOUT_TICKS = 30;
+    /** While the output budget is exhausted, a connection that reads more slowly than this may be closed. */
+    private static final int MIN_OUTPUT_BYTES_PER_TICK = 4 << 20;
     /** The first buffer of an iteration; later ones are larger. A frame of up to half this size never makes one grow. */
     private static final int OUTPUT_BUFFER_BYTES = 32 << 10;
 
@@ -36,6 +38,7 @@ final class Connection extends ByteToMessageDecoder {
     private @Nullable SocketChannel channel;
     private @Nullable ByteBuf openBuffer;
     private long unsentBytes;
+    private long blockedBytes;
     private int bytesToSkip;
     private int handshakeTicks;
     private int inputTicks;
@@ -76,6 +79,11 @@ final class Connection extends ByteToMessageDecoder {
         return unsentBytes;
     }
 
+    /** Returns the part of the unsent output for which the socket had no room. */
+    long getBlockedBytes() {
+        return blockedBytes;
+    }
+
     /** Lets {@code frameWriter} append whole frames, which are sent at the end of this iteration. */
     void send(Consumer<ByteBuf> frameWriter) {
         if (isClosed) {
@@ -107,10 +115,13 @@ final class Connection extends ByteToMessageDecoder {
             int capacity = buffer.capacity();
             var _ = channel.write(buffer).addListener(_ -> {
                 outputTicks = 0;
+                blockedBytes = Math.max(0, blockedBytes - capacity);
                 addUnsentBytes(-capacity);
             });
         }
         channel.flush();
+        blockedBytes = unsentBytes;
+        session.onUnsentBytesChanged();
     }
 
     void setReading(boolean isReading) {
@@ -158,12 +169,14 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     void checkTimeouts() {
+        long outputTimeoutTicks =
+                outputBudget.isExhausted() ? 1 + blockedBytes / MIN_OUTPUT_BYTES_PER_TICK : TRANSFER_TIMEOUT_TICKS;
         if (!isEstablished && ++handshakeTicks > HANDSHAKE_TIMEOUT_TICKS) {
             closeWithWarning("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
         } else if (isReceivingLargeFrame && ++inputTicks > TRANSFER_TIMEOUT_TICKS) {
             closeWithWarning("a frame was incomplete for " + TRANSFER_TIMEOUT_TICKS + " s");
-        } else if (unsentBytes > 0 && ++outputTicks > TRANSFER_TIMEOUT_TICKS) {
-            closeWithWarning(unsentBytes + " bytes of output were not read for " + TRANSFER_TIMEOUT_TICKS + " s");
+        } else if (unsentBytes > 0 && ++outputTicks > outputTimeoutTicks) {
+            closeWithWarning(unsentBytes + " bytes of output were not read for " + outputTimeoutTicks + " s");
         }
     }
 

@@ -62,7 +62,12 @@ public final class NodeNetwork {
         ProcessMetrics metrics = new ProcessMetrics(credentials.tls());
         httpHandlerFactory = () -> new NodeHttpHandler(getNode(), credentials, metrics, configuration.dataDirectory());
         clients = new ClientSession.Shared(
-                loop, new RequestBudget(limitBytes), new ByteBudget(limitBytes), metrics, requestHandler);
+                loop,
+                new RequestBudget(limitBytes),
+                new RequestScheduler(loop),
+                new ByteBudget(limitBytes),
+                metrics,
+                requestHandler);
     }
 
     public Transport getTransport() {

@@ -1,0 +1,35 @@
+# Tokens and TLS
+
+## Where tokens live
+
+Every request needs a decision without a network call, also while the controller is down. These options were weighed, not measured.
+
+| Option | Verdict |
+|---|---|
+| A token file on each node | Revocation needs a change on every machine. |
+| Signed tokens | Revocation still needs a replicated list, and gateways would need the key. |
+| Digests in the topology | Chosen. It already reaches every node and gateway, and survives restarts. |
+
+- A node that is behind would call a new token invalid, which a client treats as final. So a token carries the epoch of its creation, and such a node
+  answers `UNAVAILABLE`.
+- Controller requests are retried, so a delayed creation could restore a revoked token. The last 200 revoked digests therefore stay listed.
+- A gateway with one client per token would leave all checks to the nodes, but needs tokens times nodes connections. It checks coordinates itself.
+- A node sees intervals of positions, not coordinates. No encoded segment is a prefix of another, so comparing bytes matches whole segments.
+
+## One port
+
+A node tells TLS, HTTP and the native protocol apart by the first byte. Metrics need no second port or certificate, and a client without TLS gets a
+refusal that names the cause instead of a reset.
+
+## Cost of TLS
+
+Three nodes with `--memory 2g` and the load generator on one machine, 10,000 pages/s with writes for 15 s after a 15 s warm-up, BoringSSL, alternating runs.
+
+| Load average | Server cores, plain | With TLS | Generator cores, plain | With TLS |
+|---|---|---|---|---|
+| 25 to 28 | 2.25 | 2.75 | 1.12 | 1.44 |
+| 290 to 325 | 1.68 | 1.88 | 0.76 | 0.92 |
+| 105 to 130 | 1.47 | 1.89, and 15% of the pages failed | 0.73 | 0.87 |
+
+TLS added 12% to 29% of server CPU time. The machine was too busy to show a difference in latency: in the quietest pair the p99 was 13.8 ms
+without TLS and 6.8 ms with it.
