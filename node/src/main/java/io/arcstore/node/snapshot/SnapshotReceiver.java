@@ -26,8 +26,11 @@ public final class SnapshotReceiver {
     /** A low rate goes to few transfers, because the source keeps the log of an arc for as long as its transfer takes. */
     private static final long MIN_TRANSFER_BYTES_PER_SECOND = 32 << 20;
 
-    /** A chunk holds this fraction of a second's bytes, so that a lower rate also occupies the event loops for less. */
-    private static final int CHUNKS_PER_SECOND = 250;
+    /**
+     * A chunk holds the bytes of this time, so that a lower rate also occupies the event loops for less. Since only one is
+     * in flight, it covers at least two round trips.
+     */
+    private static final long MIN_CHUNK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_RETRIES = 3;
@@ -58,6 +61,7 @@ public final class SnapshotReceiver {
         boolean isAwaitingChunk;
         boolean isUrgent;
         long requestNanos;
+        long minRoundTripNanos;
         int retryCount;
 
         Transfer(long id, ArcReplica replica, String sourceId) {
@@ -109,6 +113,9 @@ public final class SnapshotReceiver {
         }
         transfer.isAwaitingChunk = false;
         transfer.retryCount = 0;
+        long roundTripNanos = context.getNanos() - transfer.requestNanos;
+        transfer.minRoundTripNanos =
+                chunk.after() == null ? roundTripNanos : Math.min(transfer.minRoundTripNanos, roundTripNanos);
         storeChunk(transfer, installation, chunk);
     }
 
@@ -163,8 +170,9 @@ public final class SnapshotReceiver {
     private void sendRequest(Transfer transfer) {
         transfer.isAwaitingChunk = true;
         transfer.requestNanos = context.getNanos();
+        double chunkSeconds = Math.max(MIN_CHUNK_NANOS, 2 * transfer.minRoundTripNanos) / 1e9;
         int maxBytes = Math.clamp(
-                throttle.getBytesPerSecond() / CHUNKS_PER_SECOND,
+                (long) (throttle.getBytesPerSecond() * chunkSeconds),
                 1,
                 context.options().snapshotChunkBytes());
         context.outbox()
