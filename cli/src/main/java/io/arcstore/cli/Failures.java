@@ -5,6 +5,7 @@ import io.arcstore.model.json.JsonWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -30,6 +31,7 @@ public final class Failures {
         return switch (unwrapFailure(failure)) {
             case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
             case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+            case FileAlreadyExistsException existing -> existing.getFile() + ": a file with this name already exists";
             case Throwable other -> Objects.requireNonNullElse(other.getMessage(), other.toString());
         };
     }

@@ -38,9 +38,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Main {
     /** The top-level commands, in the order of the help text. */
     private static final List<Class<?>> COMMANDS = List.of(
-            GatewayCommand.class,
-            StatusCommand.class,
-            LocateCommand.class,
+            DemoCommand.class,
+            ClusterCommand.class,
             PutCommand.class,
             GetCommand.class,
             PatchCommand.class,
@@ -48,14 +47,15 @@ public final class Main {
             ReadCommand.class,
             ImportCommand.class,
             ExportCommand.class,
-            DemoCommand.class,
-            BackupCommand.class,
-            RestoreCommand.class,
-            ClusterCommand.class,
+            StatusCommand.class,
+            LocateCommand.class,
             NodeCommand.class,
+            GatewayCommand.class,
             DrainCommand.class,
             ResumeCommand.class,
             SplitCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             TokenCommand.class,
             CertificatesCommand.class,
             BenchCommand.class);
@@ -76,7 +76,12 @@ public final class Main {
                 .filter(command -> arguments.length > 0
                         && command.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
-        (namedCommands.isEmpty() ? COMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+        if (namedCommands.isEmpty()) {
+            COMMANDS.forEach(commandLine::addSubcommand);
+            commandLine.addSubcommand(CommandLine.HelpCommand.class);
+        } else {
+            namedCommands.forEach(commandLine::addSubcommand);
+        }
         return commandLine
                 .setExpandAtFiles(false) // A coordinate can start with '@'.
                 .setCaseInsensitiveEnumValuesAllowed(true)

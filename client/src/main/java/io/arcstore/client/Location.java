@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record Location(long epoch, List<ArcLocation> arcs) {
     /** One arc. {@code leader} is null if none of its reachable owners knows of a leader. */
     public record ArcLocation(long id, @Nullable String leader, List<String> owners, Piece piece) {
-        /** Creates the location of an arc that holds the whole subtree. */
+        /** Creates the location of an arc without boundaries inside a root. */
         public ArcLocation(long id, @Nullable String leader, List<String> owners) {
             this(id, leader, owners, new Piece(null, null, null));
         }

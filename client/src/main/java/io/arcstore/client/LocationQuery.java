@@ -4,7 +4,6 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
-import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
 import io.arcstore.protocol.ReplicaStatus;
@@ -21,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the owners of a subtree for their descriptors and leaders. It does not wait for the remaining owners of an arc
- * once a majority names one leader, so a paused node does not delay it.
+ * once a majority names one leader, so a paused node does not delay it. The roots of a subtree above the root
+ * depth can hash to any arc, so that query lists every arc and waits for every owner.
  */
 final class LocationQuery {
     private final Router router;
     private final StatusQuery statusQuery;
+    private final boolean isAboveRoot;
     private final Interval interval;
     private final Map<String, CompletableFuture<Void>> requestsByNode = new HashMap<>();
     private final Map<String, NodeReport> reportsByNode = new HashMap<>();
@@ -35,8 +36,8 @@ final class LocationQuery {
         this.statusQuery = new StatusQuery(router, timeout);
         RootDepths rootDepths = statusQuery.getTopology().getSettings().rootDepths();
         Coordinate parsed = Coordinate.parse(coordinate);
-        Position position = PositionCodec.encode(parsed, rootDepths);
-        this.interval = rootDepths.isAboveRoot(parsed) ? Interval.ofDocument(position) : Interval.ofSubtree(position);
+        this.isAboveRoot = rootDepths.isAboveRoot(parsed);
+        this.interval = isAboveRoot ? Interval.ALL : Interval.ofSubtree(PositionCodec.encode(parsed, rootDepths));
     }
 
     CompletableFuture<Location> findLocation() {
@@ -51,17 +52,20 @@ final class LocationQuery {
                 .filter(request -> !request.isDone())
                 .toArray(CompletableFuture<?>[]::new);
         if (awaited.length > 0) {
-            return CompletableFuture.anyOf(awaited).thenCompose(first -> findLocation());
+            CompletableFuture<?> progress =
+                    isAboveRoot ? CompletableFuture.allOf(awaited) : CompletableFuture.anyOf(awaited);
+            return progress.thenCompose(unused -> findLocation());
         }
         return CompletableFuture.completedFuture(new Location(
                 statusQuery.getTopology().getEpoch(),
-                arcs.stream()
-                        .map(arc -> new Location.ArcLocation(
-                                arc.id(),
-                                findMostFrequent(listNamedLeaders(arc)),
-                                arc.owners(),
-                                Location.Piece.of(arc.extent(), interval)))
-                        .toList()));
+                arcs.stream().map(this::describeArc).toList()));
+    }
+
+    private Location.ArcLocation describeArc(Arc arc) {
+        String leader = findMostFrequent(listNamedLeaders(arc));
+        return isAboveRoot
+                ? new Location.ArcLocation(arc.id(), leader, arc.owners())
+                : new Location.ArcLocation(arc.id(), leader, arc.owners(), Location.Piece.of(arc.extent(), interval));
     }
 
     private CompletableFuture<Void> requestReport(Member member) {

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -147,7 +148,11 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        closeAfterFailure(cause);
+        if (!isAccepted && cause instanceof TooLongFrameException) {
+            close("the reply is not in the native protocol; expected the address of a node, not of a gateway");
+        } else {
+            closeAfterFailure(cause);
+        }
     }
 
     private void closeSocket() {

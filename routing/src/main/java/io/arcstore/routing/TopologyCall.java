@@ -76,7 +76,9 @@ final class TopologyCall extends Call {
 
     @Override
     void onAbort(String cause) {
-        fail(ErrorCode.UNAVAILABLE, "no node supplied the topology " + cause + lastProblem);
+        fail(
+                ErrorCode.UNAVAILABLE,
+                "the cluster is stopped or unreachable: no node supplied the topology " + cause + lastProblem);
     }
 
     private void skipPeer(String problem) {

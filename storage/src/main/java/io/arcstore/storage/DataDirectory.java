@@ -62,6 +62,7 @@ public final class DataDirectory implements AutoCloseable {
         }
         DurableFiles.createDirectories(path);
         Path realPath = path.toRealPath();
+        refuseSupplementaryCharacters(realPath);
         refuseForeignFiles(realPath);
         if (!OPEN_PATHS.add(realPath)) {
             throw new IOException("data directory " + path + " is in use by this process");
@@ -80,6 +81,14 @@ public final class DataDirectory implements AutoCloseable {
             }
             OPEN_PATHS.remove(realPath);
             throw exception;
+        }
+    }
+
+    /** The JNI binding of RocksDB encodes paths as modified UTF-8, which would name another file. */
+    private static void refuseSupplementaryCharacters(Path path) throws IOException {
+        if (path.toString().codePoints().anyMatch(Character::isSupplementaryCodePoint)) {
+            throw new IOException("the path of data directory " + path
+                    + " has a character above U+FFFF, such as an emoji, which RocksDB does not support");
         }
     }
 

@@ -2,6 +2,7 @@ package io.arcstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.arcstore.node.port.StoreOperation.PutMetadata;
 import java.io.IOException;
@@ -39,6 +40,12 @@ class DataDirectoryTest {
         String directoryId = readDirectoryId(path);
         assertOpenFails("n2", "belongs to node 'n1', not to node 'n2'");
         assertThat(readDirectoryId(path)).isEqualTo(directoryId);
+    }
+
+    @Test
+    void pathThatRocksDbCannotOpenIsRefused() {
+        assumeTrue("UTF-8".equals(System.getProperty("native.encoding")), "the locale cannot encode the path");
+        assertThatThrownBy(() -> readDirectoryId(path.resolve("\ud83d\uded2"))).hasMessageContaining("above U+FFFF");
     }
 
     @Test

@@ -27,7 +27,7 @@ final class BacklogProgress {
         int filledWidth = (int) (completedShare * BAR_WIDTH);
         return String.format(
                 Locale.ROOT,
-                "[%s%s] %3d%%  %,d records left%s",
+                "[%s%s] %3d%%  records left: %,d%s",
                 "#".repeat(filledWidth),
                 ".".repeat(BAR_WIDTH - filledWidth),
                 (int) (completedShare * 100),

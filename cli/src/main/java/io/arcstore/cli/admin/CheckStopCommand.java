@@ -1,28 +1,18 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
-import io.arcstore.client.options.ClusterOptions;
 import java.time.Duration;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code node check-stop}. */
 @Command(
         name = "check-stop",
         description = "Check that every arc keeps its majority without some nodes. Exits with 1 if one would not.")
-public final class CheckStopCommand implements Callable<Integer> {
+public final class CheckStopCommand extends AdminCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Mixin
-    private OutputOptions output = new OutputOptions();
 
     @ArgGroup(multiplicity = "1")
     private NodeSelection selection = new NodeSelection();
@@ -31,17 +21,15 @@ public final class CheckStopCommand implements Callable<Integer> {
     private int waitSeconds;
 
     @Override
-    public Integer call() throws Exception {
-        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
-            StopSafety safety = waitUntilSafe(client);
-            output.printResult(
-                    json -> json.addBoolean("is_safe_to_stop", safety.isSafe())
-                            .addLong(
-                                    "arcs_without_majority",
-                                    safety.arcIdsWithoutMajority().size()),
-                    safety::describe);
-            return safety.isSafe() ? 0 : 1;
-        }
+    int runCommand(ArcstoreClient client) throws InterruptedException {
+        StopSafety safety = waitUntilSafe(client);
+        output.printResult(
+                json -> json.addBoolean("is_safe_to_stop", safety.isSafe())
+                        .addLong(
+                                "arcs_without_majority",
+                                safety.arcIdsWithoutMajority().size()),
+                safety::describe);
+        return safety.isSafe() ? 0 : 1;
     }
 
     private StopSafety waitUntilSafe(ArcstoreClient client) throws InterruptedException {

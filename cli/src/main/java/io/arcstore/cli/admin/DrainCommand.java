@@ -1,27 +1,18 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
-import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse.FenceProgress;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code drain}. */
 @Command(name = "drain", description = "Refuse writes to every arc with a replica on some nodes. Reads continue.")
-public final class DrainCommand implements Callable<Integer> {
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Mixin
-    private OutputOptions output = new OutputOptions();
-
+public final class DrainCommand extends AdminCommand {
     @Mixin
     private FenceWait fenceWait = new FenceWait();
 
@@ -29,14 +20,12 @@ public final class DrainCommand implements Callable<Integer> {
     private NodeSelection selection = new NodeSelection();
 
     @Override
-    public Integer call() throws Exception {
-        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
-            List<String> nodeIds = selection.resolveNodeIds(ControllerCalls.fetchLatestTopology(client));
-            FenceProgress first = ControllerCalls.callAtLatestEpoch(
-                    client, epoch -> new ControllerRequest.Drain(epoch, nodeIds), FenceProgress.class);
-            FenceProgress progress = fenceWait.waitForFences(client, first, nodeIds);
-            printResult(progress, client.getStatus());
-        }
+    int runCommand(ArcstoreClient client) throws InterruptedException {
+        List<String> nodeIds = selection.resolveNodeIds(ControllerCalls.fetchLatestTopology(client));
+        FenceProgress first = ControllerCalls.callAtLatestEpoch(
+                client, epoch -> new ControllerRequest.Drain(epoch, nodeIds), FenceProgress.class);
+        FenceProgress progress = fenceWait.waitForFences(client, first, nodeIds);
+        printResult(progress, client.getStatus());
         return 0;
     }
 

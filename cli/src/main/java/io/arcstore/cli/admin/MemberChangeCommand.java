@@ -1,26 +1,18 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerRequest.MemberChange;
 import io.arcstore.protocol.ControllerResponse;
+import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** A command that changes the members while traffic runs, and by default waits until the data has moved. */
-public abstract class MemberChangeCommand implements Callable<Integer> {
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Mixin
-    private OutputOptions output = new OutputOptions();
-
+public abstract class MemberChangeCommand extends AdminCommand {
     @Mixin
     private BacklogWait backlogWait = new BacklogWait();
 
@@ -33,32 +25,30 @@ public abstract class MemberChangeCommand implements Callable<Integer> {
     abstract MemberChange getChange();
 
     @Override
-    public Integer call() throws Exception {
-        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
-            if (isDryRun) {
-                PlanPrinter.printPreview(
-                        ControllerCalls.call(
-                                client,
-                                new ControllerRequest.ChangeMembers(getChange(), true),
-                                ControllerResponse.PlanPreview.class),
-                        output);
-                return 0;
-            }
-            long epoch = ControllerCalls.call(
+    int runCommand(ArcstoreClient client) throws IOException, InterruptedException {
+        if (isDryRun) {
+            PlanPrinter.printPreview(
+                    ControllerCalls.call(
                             client,
-                            new ControllerRequest.ChangeMembers(getChange(), false),
-                            ControllerResponse.Committed.class)
-                    .epoch();
-            if (!skipsWait) {
-                System.err.println("Committed in epoch " + epoch + ". Interrupting this command stops only the wait.");
-                backlogWait.waitForEmptyBacklog(client, epoch);
-            }
-            output.printResult(
-                    json -> json.addLong("epoch", epoch).addBoolean("is_complete", !skipsWait),
-                    () -> skipsWait
-                            ? "Committed in epoch " + epoch + ". 'arcstore cluster wait' shows the progress."
-                            : "The change is complete, and the migration backlog is zero.");
+                            new ControllerRequest.ChangeMembers(getChange(), true),
+                            ControllerResponse.PlanPreview.class),
+                    output);
+            return 0;
         }
+        long epoch = ControllerCalls.call(
+                        client,
+                        new ControllerRequest.ChangeMembers(getChange(), false),
+                        ControllerResponse.Committed.class)
+                .epoch();
+        if (!skipsWait) {
+            System.err.println("Committed in epoch " + epoch + ". Interrupting this command stops only the wait.");
+            updateClusterFile(backlogWait.waitForEmptyBacklog(client, epoch));
+        }
+        output.printResult(
+                json -> json.addLong("epoch", epoch).addBoolean("is_complete", !skipsWait),
+                () -> skipsWait
+                        ? "Committed in epoch " + epoch + ". 'arcstore cluster wait' shows the progress."
+                        : "The change is complete, and the migration backlog is zero.");
         return 0;
     }
 

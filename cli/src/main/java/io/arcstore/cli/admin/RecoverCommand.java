@@ -1,10 +1,8 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
-import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
@@ -13,11 +11,9 @@ import io.arcstore.protocol.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code cluster recover}. It needs no controller, whose own arc may be one of those that wait. */
@@ -27,16 +23,10 @@ import picocli.CommandLine.Option;
             "Let arcs that wait for lost nodes continue from the surviving disks.",
             "Writes that only the lost nodes held are lost. Use it only for nodes that will never return."
         })
-public final class RecoverCommand implements Callable<Integer> {
+public final class RecoverCommand extends AdminCommand {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Mixin
-    private OutputOptions output = new OutputOptions();
 
     @Option(
             names = "--lost",
@@ -48,33 +38,30 @@ public final class RecoverCommand implements Callable<Integer> {
     private List<String> lostNodeIds = List.of();
 
     @Override
-    public Integer call() throws Exception {
-        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
-            ClusterStatus status = client.getStatus();
-            lostNodeIds.forEach(status.topology()::getMember);
-            List<String> reachableNodeIds = status.nodes().stream()
-                    .filter(NodeReport::isReachable)
-                    .map(node -> node.member().id())
-                    .toList();
-            for (String nodeId : lostNodeIds) {
-                if (reachableNodeIds.contains(nodeId)) {
-                    throw new ArcstoreException(
-                            ErrorCode.INVALID_REQUEST, "node " + nodeId + " is reachable, so it is not lost");
-                }
+    int runCommand(ArcstoreClient client) throws InterruptedException {
+        ClusterStatus status = client.getStatus();
+        lostNodeIds.forEach(status.topology()::getMember);
+        List<String> reachableNodeIds = status.nodes().stream()
+                .filter(NodeReport::isReachable)
+                .map(node -> node.member().id())
+                .toList();
+        for (String nodeId : lostNodeIds) {
+            if (reachableNodeIds.contains(nodeId)) {
+                throw new ArcstoreException(
+                        ErrorCode.INVALID_REQUEST, "node " + nodeId + " is reachable, so it is not lost");
             }
-            requireSurvivingMajorities(status.topology());
-            int leaderlessCount = findLeaderlessArcIds(status).size();
-            reachableNodeIds.stream()
-                    .map(nodeId ->
-                            client.callNodeAsync(nodeId, new Request.DeclareNodesLost(lostNodeIds), CALL_TIMEOUT))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-            waitForLeaders(client);
-            output.printResult(
-                    json -> json.addStrings("lost_nodes", lostNodeIds).addLong("recovered_arc_count", leaderlessCount),
-                    () -> "Recovered " + leaderlessCount + " arcs. Next, run 'arcstore node remove "
-                            + String.join(" ", lostNodeIds) + "' to rebuild their replicas.");
         }
+        requireSurvivingMajorities(status.topology());
+        int leaderlessCount = findLeaderlessArcIds(status).size();
+        reachableNodeIds.stream()
+                .map(nodeId -> client.callNodeAsync(nodeId, new Request.DeclareNodesLost(lostNodeIds), CALL_TIMEOUT))
+                .toList()
+                .forEach(CompletableFuture::join);
+        waitForLeaders(client);
+        output.printResult(
+                json -> json.addStrings("lost_nodes", lostNodeIds).addLong("recovered_arc_count", leaderlessCount),
+                () -> "Recovered " + leaderlessCount + " arcs. Next, run 'arcstore node remove "
+                        + String.join(" ", lostNodeIds) + "' to rebuild their replicas.");
         return 0;
     }
 

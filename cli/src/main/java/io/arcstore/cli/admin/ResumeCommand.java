@@ -1,48 +1,37 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.OutputOptions;
 import io.arcstore.cli.Table;
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.ControllerResponse.Blocker;
 import io.arcstore.protocol.ControllerResponse.FenceProgress;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code resume}. */
 @Command(name = "resume", description = "End the drain, if every node is on the same epoch and has no backlog.")
-public final class ResumeCommand implements Callable<Integer> {
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Mixin
-    private OutputOptions output = new OutputOptions();
-
+public final class ResumeCommand extends AdminCommand {
     @Mixin
     private FenceWait fenceWait = new FenceWait();
 
     @Override
-    public Integer call() throws Exception {
-        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
-            ControllerResponse response =
-                    ControllerCalls.callAtLatestEpoch(client, ControllerRequest.Resume::new, ControllerResponse.class);
-            if (response instanceof ControllerResponse.ResumeRefused refused) {
-                printRefusal(refused.blockers());
-                return 1;
-            }
-            long epoch = fenceWait
-                    .waitForFences(client, (FenceProgress) response, List.of())
-                    .epoch();
-            output.printResult(
-                    json -> json.addLong("epoch", epoch).addBoolean("is_draining", false),
-                    () -> "No arc is fenced in epoch " + epoch + ".");
-            return 0;
+    int runCommand(ArcstoreClient client) throws InterruptedException {
+        ControllerResponse response =
+                ControllerCalls.callAtLatestEpoch(client, ControllerRequest.Resume::new, ControllerResponse.class);
+        if (response instanceof ControllerResponse.ResumeRefused refused) {
+            printRefusal(refused.blockers());
+            return 1;
         }
+        long epoch = fenceWait
+                .waitForFences(client, (FenceProgress) response, List.of())
+                .epoch();
+        output.printResult(
+                json -> json.addLong("epoch", epoch).addBoolean("is_draining", false),
+                () -> "Every arc accepts writes in epoch " + epoch + ".");
+        return 0;
     }
 
     private void printRefusal(List<Blocker> blockers) {

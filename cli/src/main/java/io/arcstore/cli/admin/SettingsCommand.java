@@ -1,30 +1,20 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.OutputOptions;
 import io.arcstore.cli.Table;
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code cluster set}. */
 @Command(name = "set", description = "Change cluster settings at run time, and print all of them.")
-public final class SettingsCommand implements Callable<Integer> {
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Mixin
-    private OutputOptions output = new OutputOptions();
-
+public final class SettingsCommand extends AdminCommand {
     @Option(
             names = "--migration-bytes-per-second",
             paramLabel = "BYTES",
@@ -41,16 +31,14 @@ public final class SettingsCommand implements Callable<Integer> {
     private @Nullable Long rebuildDelayMillis;
 
     @Override
-    public Integer call() throws Exception {
-        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
-            if (migrationBytesPerSecond != null || maxArcBytes != null || rebuildDelayMillis != null) {
-                ControllerCalls.call(
-                        client,
-                        new ControllerRequest.ChangeSettings(migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis),
-                        ControllerResponse.Committed.class);
-            }
-            printSettings(ControllerCalls.fetchLatestTopology(client));
+    int runCommand(ArcstoreClient client) {
+        if (migrationBytesPerSecond != null || maxArcBytes != null || rebuildDelayMillis != null) {
+            ControllerCalls.call(
+                    client,
+                    new ControllerRequest.ChangeSettings(migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis),
+                    ControllerResponse.Committed.class);
         }
+        printSettings(ControllerCalls.fetchLatestTopology(client));
         return 0;
     }
 

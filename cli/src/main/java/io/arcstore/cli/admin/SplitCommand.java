@@ -1,8 +1,6 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
@@ -11,16 +9,13 @@ import io.arcstore.model.RootDepths;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,14 +26,8 @@ import picocli.CommandLine.Parameters;
             "Split a root ahead of a peak. Large and hot roots also split by themselves.",
             "The pieces then move to different nodes. A split cannot be undone."
         })
-public final class SplitCommand implements Callable<Integer> {
+public final class SplitCommand extends AdminCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Mixin
-    private OutputOptions output = new OutputOptions();
 
     @Parameters(paramLabel = "COORDINATE", description = "A collection such as sellers/7/orders; for --pieces, a root.")
     private String coordinate = "";
@@ -50,21 +39,19 @@ public final class SplitCommand implements Callable<Integer> {
     private int timeoutSeconds = 120;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    int runCommand(ArcstoreClient client) throws InterruptedException {
         Coordinate parsed = Coordinate.parse(coordinate);
-        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
-            RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
-            Coordinate root = rootDepths.getRoot(parsed);
-            awaitSplit(client, new ControllerRequest.SplitRoot(coordinate, layout.toLayout(root.equals(parsed))));
-            Topology topology = ControllerCalls.fetchLatestTopology(client);
-            int arcCount = topology.countArcs(PositionCodec.encode(root, rootDepths));
-            output.printResult(
-                    json -> json.addLong("epoch", topology.getEpoch())
-                            .addString("root", root.toString())
-                            .addLong("arc_count", arcCount),
-                    () -> root + " has " + arcCount + " pieces in epoch " + topology.getEpoch()
-                            + "; 'arcstore locate' lists them.");
-        }
+        RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
+        Coordinate root = rootDepths.getRoot(parsed);
+        awaitSplit(client, new ControllerRequest.SplitRoot(coordinate, layout.toLayout(root.equals(parsed))));
+        Topology topology = ControllerCalls.fetchLatestTopology(client);
+        int arcCount = topology.countArcs(PositionCodec.encode(root, rootDepths));
+        output.printResult(
+                json -> json.addLong("epoch", topology.getEpoch())
+                        .addString("root", root.toString())
+                        .addLong("arc_count", arcCount),
+                () -> root + " has " + arcCount + " pieces in epoch " + topology.getEpoch()
+                        + "; 'arcstore locate' lists them.");
         return 0;
     }
 

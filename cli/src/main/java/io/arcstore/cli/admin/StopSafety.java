@@ -43,7 +43,8 @@ record StopSafety(List<Long> arcIdsWithoutMajority) {
     String describe() {
         return isSafe()
                 ? "Safe to stop: every arc keeps a majority of live voters."
-                : "Not safe to stop: " + arcIdsWithoutMajority.size() + " arcs would have no majority of live voters.";
+                : "Not safe to stop: " + arcIdsWithoutMajority.size()
+                        + " arcs would have no majority of live voters, and serve no reads until the nodes return.";
     }
 
     /** Checks every node that claims to lead, and the owners after a pending move, which can complete at any time. */

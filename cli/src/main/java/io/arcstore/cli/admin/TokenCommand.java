@@ -1,11 +1,9 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.OutputOptions;
 import io.arcstore.cli.Table;
 import io.arcstore.cli.cluster.Polling;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.NodeReport;
-import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
@@ -18,10 +16,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,24 +30,8 @@ import picocli.CommandLine.Parameters;
         subcommands = {TokenCommand.CreateToken.class, TokenCommand.ListTokens.class, TokenCommand.RevokeToken.class})
 public final class TokenCommand {
     /** What the three commands share. */
-    abstract static class Subcommand implements Callable<Integer> {
+    abstract static class Subcommand extends AdminCommand {
         private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(5);
-
-        @Mixin
-        final OutputOptions output = new OutputOptions();
-
-        @Mixin
-        final ClusterOptions cluster = new ClusterOptions();
-
-        abstract void runCommand(ArcstoreClient client) throws IOException;
-
-        @Override
-        public Integer call() throws IOException {
-            try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
-                runCommand(client);
-            }
-            return ExitCode.OK;
-        }
 
         static List<AccessToken> fetchTokens(ArcstoreClient client) {
             return ControllerCalls.fetchLatestTopology(client).getCluster().tokens().stream()
@@ -92,7 +72,7 @@ public final class TokenCommand {
         private List<String> prefixes = new ArrayList<>();
 
         @Override
-        void runCommand(ArcstoreClient client) {
+        int runCommand(ArcstoreClient client) {
             String secret = TokenText.generateSecret();
             AccessToken token = new AccessToken(
                     name,
@@ -106,13 +86,14 @@ public final class TokenCommand {
             awaitEpoch(client, epoch);
             String text = TokenText.formatToken(epoch, secret);
             output.printResult(json -> json.addString("name", name).addString("token", text), () -> text);
+            return ExitCode.OK;
         }
     }
 
     @Command(name = "list", description = "List the tokens that are in force, except the root token.")
     static final class ListTokens extends Subcommand {
         @Override
-        void runCommand(ArcstoreClient client) {
+        int runCommand(ArcstoreClient client) {
             List<AccessToken> tokens = fetchTokens(client);
             Table table = new Table("NAME", "ROLE", "PREFIXES");
             tokens.forEach(token -> table.addRow(
@@ -129,6 +110,7 @@ public final class TokenCommand {
                                                     .map(Coordinate::toString)
                                                     .toList())),
                     table::toString);
+            return ExitCode.OK;
         }
     }
 
@@ -138,7 +120,7 @@ public final class TokenCommand {
         private String name = "";
 
         @Override
-        void runCommand(ArcstoreClient client) throws IOException {
+        int runCommand(ArcstoreClient client) throws IOException {
             AccessToken token = fetchTokens(client).stream()
                     .filter(other -> other.name().equals(name))
                     .findFirst()
@@ -162,6 +144,7 @@ public final class TokenCommand {
                             + (pending.isEmpty()
                                     ? ""
                                     : " These nodes have not confirmed that epoch: " + String.join(", ", pending)));
+            return ExitCode.OK;
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -26,9 +27,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on a cluster whose processes all run on this machine. */
-final class LocalCluster {
+public final class LocalCluster {
     private static final int TOPOLOGY_SOURCE_COUNT = 3;
     private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(3650);
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClusterDirectory directory;
     private final LocalProcesses processes;
@@ -37,6 +39,23 @@ final class LocalCluster {
     LocalCluster(Path path) throws IOException {
         directory = new ClusterDirectory(path);
         processes = new LocalProcesses(directory);
+    }
+
+    /**
+     * Waits for the processes of {@code removedIds} to exit, and drops them from the {@code cluster.json} in {@code path}.
+     * A process that keeps running, such as a paused one, stays listed, so that {@code cluster stop} finds it.
+     */
+    public static void forgetRemovedNodes(Path path, List<String> removedIds) throws IOException {
+        LocalCluster cluster = new LocalCluster(path);
+        List<ClusterFile.Node> removedNodes = cluster.directory.loadFile().nodes().stream()
+                .filter(node -> removedIds.contains(node.id()))
+                .toList();
+        if (!removedNodes.isEmpty()) {
+            Polling.waitUntil(
+                    EXIT_TIMEOUT,
+                    () -> removedNodes.stream().map(cluster.processes::findNode).allMatch(Optional::isEmpty));
+            cluster.forgetNodes(removedIds);
+        }
     }
 
     /** Sets whether {@link #createCluster} creates certificates, which the nodes then use. */

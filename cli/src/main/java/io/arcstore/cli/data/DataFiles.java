@@ -17,7 +17,9 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -43,6 +45,7 @@ final class DataFiles {
                     isGzip(name) ? new GZIPInputStream(source, BUFFER_BYTES) : source, BYTE_ORDER_MARK.length);
             byte[] prefix = input.readNBytes(BYTE_ORDER_MARK.length);
             if (!Arrays.equals(prefix, BYTE_ORDER_MARK)) {
+                refuseOtherEncodings(prefix);
                 input.unread(prefix);
             }
             return input;
@@ -80,7 +83,8 @@ final class DataFiles {
         if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
             throw new IOException(name + " exists and is not a regular file; redirect standard output instead");
         }
-        Path temporaryFile = Files.createTempFile(file.resolveSibling(".").toRealPath(), ".arcstore-", ".tmp");
+        Path temporaryFile =
+                Files.createTempFile(Objects.requireNonNull(file.getParent()).toRealPath(), ".arcstore-", ".tmp");
         temporaryFile.toFile().deleteOnExit();
         try (FileOutputStream target = new FileOutputStream(temporaryFile.toFile())) {
             OutputStream encoder = isGzip(name) ? new GZIPOutputStream(target, BUFFER_BYTES) : target;
@@ -93,6 +97,17 @@ final class DataFiles {
             target.getFD().sync();
         }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** None of these prefixes is valid UTF-8. */
+    private static void refuseOtherEncodings(byte[] prefix) throws IOException {
+        String hex = HexFormat.of().formatHex(prefix);
+        if (hex.startsWith("fffe") || hex.startsWith("feff")) {
+            throw new IOException("the content is UTF-16 or UTF-32; expected UTF-8");
+        }
+        if (hex.startsWith("1f8b")) {
+            throw new IOException("the content is gzip; decompress it, or use a file name that ends in .gz");
+        }
     }
 
     private static boolean isGzip(String name) {

@@ -36,10 +36,10 @@ public final class RestoreCommand extends BackupDirectoryCommand {
     int runCommand(ArcstoreClient client) throws IOException {
         ProgressReporter progress = new ProgressReporter("Restored");
         RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
+        Manifest manifest = getDirectory().verifyBackup(parallelism);
         if (!overwrites) {
             requireEmptyCluster(client);
         }
-        Manifest manifest = getDirectory().verifyBackup(parallelism);
         requireEqualDepths(manifest.rootDepths(), rootDepths);
         try {
             List<Long> counts = PartTasks.runAll(

@@ -133,6 +133,9 @@ class MembershipIT {
             cluster.run("cluster", "start-node", lostIds.get(0)).requireSuccess();
             cluster.run("cluster", "recover", "--lost", lostIds.get(1)).requireSuccess();
             cluster.run("node", "remove", lostIds.get(1)).requireSuccess();
+            assertThat(cluster.getFile().nodes())
+                    .hasSize(5)
+                    .noneMatch(node -> node.id().equals(lostIds.get(1)));
             assertThat(roots).allMatch(coordinate -> client.get(coordinate).isPresent());
         }
     }

@@ -1,18 +1,24 @@
 package io.arcstore.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.client.Location;
 import io.arcstore.client.options.ClusterFile;
+import io.arcstore.model.Arc;
 import io.arcstore.model.Limits;
 import io.arcstore.server.gateway.Gateway;
 import io.arcstore.server.gateway.GatewayOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -174,6 +180,39 @@ class InterfacesIT {
         cluster.run("read", "refused").requireFailure(1, "NOT_LOCAL");
         cluster.run("import", directory.resolve("absent").toString()).requireFailure(1, "no such file");
         assertThat(client.get("refused/1")).isEmpty();
+    }
+
+    @Test
+    void wrongEncodingsPathsAndAddressesAreNamed() throws IOException {
+        String file = Files.writeString(directory.resolve("utf16.jsonl"), "{}", UTF_16)
+                .toString();
+        cluster.run("import", file).requireFailure(1, "UTF-16");
+        cluster.run("restore", file).requireFailure(1, "found no backup");
+        String gatewayAddress = URI.create(cluster.getFile().gateway()).getAuthority();
+        ClientOptions options =
+                ClientOptions.of(List.of(gatewayAddress), cluster.getFile().token());
+        assertThatThrownBy(() -> ArcstoreClient.connect(options).close()).hasMessageContaining("not of a gateway");
+    }
+
+    @Test
+    void locationAboveTheRootHasTheArcOfEveryRoot() {
+        List<Long> rootArcIds = IntStream.range(0, 20)
+                .mapToObj(index ->
+                        client.locate("users/" + index).arcs().getFirst().id())
+                .toList();
+        assertThat(client.locate("users").arcs())
+                .map(Location.ArcLocation::id)
+                .containsAll(rootArcIds)
+                .doesNotContain(Arc.CONTROLLER_ID)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void httpBoundsCanBeIntegers() {
+        IntStream.range(8, 12).forEach(index -> client.put("bounds/1/" + index, "1".getBytes(UTF_8)));
+        String request = formatJson(Map.of("coordinate", "bounds/1", "after", 8, "before", 11));
+        assertThat(gateway.fetchJson("POST", "/v1/read", request).findValuesAsString("coordinate"))
+                .containsExactly("bounds/1/9", "bounds/1/10");
     }
 
     @Test

@@ -158,6 +158,10 @@ public final class JsonReader {
         return parser.hasToken(JsonToken.VALUE_NULL);
     }
 
+    public boolean isNumber() {
+        return parser.currentToken().isNumeric();
+    }
+
     public boolean isString() {
         return parser.hasToken(JsonToken.VALUE_STRING);
     }

@@ -84,11 +84,15 @@ public record ReadRequest(String coordinate, List<Subring> subrings) {
                     case "desc" -> selection.withDescendingOrder();
                     default -> throw reader.createFieldError("must be 'asc' or 'desc'");
                 };
-            case "after" -> selection.withAfter(readNullableString(reader));
-            case "before" -> selection.withBefore(readNullableString(reader));
+            case "after" -> selection.withAfter(readBound(reader));
+            case "before" -> selection.withBefore(readBound(reader));
             case "cursor" -> selection.withCursor(readNullableString(reader));
             default -> throw reader.createUnknownFieldError(otherFields + ", " + SELECTION_FIELDS);
         };
+    }
+
+    private static @Nullable String readBound(JsonReader reader) {
+        return reader.isNumber() ? Long.toString(reader.readLong(0, Long.MAX_VALUE)) : readNullableString(reader);
     }
 
     private static @Nullable String readNullableString(JsonReader reader) {

@@ -1,0 +1,40 @@
+package io.arcstore.cli.admin;
+
+import io.arcstore.cli.OutputOptions;
+import io.arcstore.cli.cluster.LocalCluster;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.options.ClusterOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+
+/** A command that connects first, so that it reports an unreachable cluster before its own longer timeouts. */
+abstract class AdminCommand implements Callable<Integer> {
+    @Mixin
+    final ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    final OutputOptions output = new OutputOptions();
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
+            return runCommand(client);
+        }
+    }
+
+    /** Returns the exit code. */
+    abstract int runCommand(ArcstoreClient client) throws IOException, InterruptedException;
+
+    /** If the cluster is local, drops the nodes whose removal is complete from its {@code cluster.json}. */
+    final void updateClusterFile(ClusterStatus status) throws IOException {
+        Optional<Path> directory = cluster.findDirectory();
+        if (directory.isPresent()) {
+            LocalCluster.forgetRemovedNodes(
+                    directory.get(), status.topology().getCluster().removedNodeIds());
+        }
+    }
+}
