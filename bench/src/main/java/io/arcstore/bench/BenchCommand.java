@@ -13,7 +13,6 @@ import io.arcstore.bench.fleet.WatchCommand;
 import io.arcstore.bench.operations.OperationsCommand;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.options.ClusterOptions;
-import io.arcstore.model.ArcstoreException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -37,7 +36,7 @@ import tools.jackson.core.JacksonException;
         showDefaultValues = true,
         sortOptions = false,
         subcommands = {OperationsCommand.class, MergeCommand.class, WatchCommand.class, EpochsCommand.class},
-        description = "Runs the marketplace workload in open loop and checks every answer.")
+        description = "Run the marketplace workload in open loop and check every answer.")
 public final class BenchCommand implements Callable<Integer> {
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -71,7 +70,7 @@ public final class BenchCommand implements Callable<Integer> {
     private boolean printsJson;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         CommandLine commandLine = spec.commandLine();
         ReadGuarantee guarantee;
         try {
@@ -105,7 +104,7 @@ public final class BenchCommand implements Callable<Integer> {
             }
             Report report = new Benchmark(driver, settings, commandLine.getErr()).run();
             return printReport(report, report.toText(), report.wrongAnswerCount());
-        } catch (BenchException | ArcstoreException | JacksonException | IOException | SQLException failure) {
+        } catch (BenchException | JacksonException | SQLException failure) {
             commandLine.getErr().println(failure.getMessage());
             return 1;
         }

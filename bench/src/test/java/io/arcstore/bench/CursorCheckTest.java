@@ -1,9 +1,9 @@
 package io.arcstore.bench;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junit.jupiter.api.Test;
 
 class CursorCheckTest {
     private static final long[] ACKNOWLEDGED_IDS = {5, 3, 1};

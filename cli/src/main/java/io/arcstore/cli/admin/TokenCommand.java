@@ -2,6 +2,7 @@ package io.arcstore.cli.admin;
 
 import io.arcstore.cli.Table;
 import io.arcstore.cli.cluster.Polling;
+import io.arcstore.cli.security.Secrets;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.ArcstoreException;
@@ -73,7 +74,7 @@ public final class TokenCommand {
 
         @Override
         int runCommand(ArcstoreClient client) {
-            String secret = TokenText.generateSecret();
+            String secret = Secrets.generateSecret();
             AccessToken token = new AccessToken(
                     name,
                     TokenText.computeDigest(secret),

@@ -1,11 +1,11 @@
 package io.arcstore.cli.cluster;
 
 import io.arcstore.cli.security.CertificateAuthority;
+import io.arcstore.cli.security.Secrets;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
-import io.arcstore.model.access.TokenText;
 import io.arcstore.model.planner.MemberValidator;
 import io.arcstore.protocol.ControllerResponse;
 import java.io.IOException;
@@ -79,7 +79,7 @@ public final class LocalCluster {
                 .mapToObj(index -> directory.describeNode(index + 1, basePort, "z" + (index % zoneCount + 1)))
                 .toList();
         MemberValidator.validateMembers(creation.toSettings(nodeCount), toMembers(nodes, 1));
-        String token = TokenText.generateSecret();
+        String token = Secrets.generateSecret();
         if (usesTls) {
             CertificateAuthority.openOrCreate(directory.getCertificatesDirectory(), token)
                     .issueForNode(ClusterDirectory.HOST, CERTIFICATE_VALIDITY);

@@ -1,7 +1,6 @@
 package io.arcstore.cli.security;
 
 import io.arcstore.cli.OutputOptions;
-import io.arcstore.model.access.TokenText;
 import io.arcstore.server.security.ServerTls;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,7 +70,7 @@ public final class CertificatesCommand {
         public Integer call() throws IOException {
             validateOptions();
             CertificateAuthority authority =
-                    CertificateAuthority.openOrCreate(outputDirectory, TokenText.generateSecret());
+                    CertificateAuthority.openOrCreate(outputDirectory, Secrets.generateSecret());
             List<String> directories = new ArrayList<>();
             for (String host : nodeHosts) {
                 directories.add(authority

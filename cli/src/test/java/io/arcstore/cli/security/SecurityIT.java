@@ -109,7 +109,7 @@ class SecurityIT {
         for (ClientOptions options : List.of(
                 getOptions(""),
                 getOptions(file.token() + "0"),
-                getOptions(TokenText.formatToken(1, TokenText.generateSecret())),
+                getOptions(TokenText.formatToken(1, Secrets.generateSecret())),
                 getOptions(file.token()).withCaFile(null))) {
             assertThat(findUnrefusedRequests(options, ErrorCode.UNAUTHENTICATED, _ -> true))
                     .isEmpty();
@@ -148,7 +148,7 @@ class SecurityIT {
         assertThat(listRoutes(false)).hasSizeGreaterThanOrEqualTo(9).allSatisfy(route -> {
             boolean isRead = route.method().equals("GET") || route.path().equals("/v1/read");
             assertThat(getStatusCode(route, "")).isEqualTo(401);
-            assertThat(getStatusCode(route, TokenText.formatToken(1, TokenText.generateSecret())))
+            assertThat(getStatusCode(route, TokenText.formatToken(1, Secrets.generateSecret())))
                     .isEqualTo(401);
             assertThat(getStatusCode(route, prefixToken)).isEqualTo(403);
             assertThat(getStatusCode(route, readToken)).isIn(isRead ? List.of(200, 404) : List.of(403));

@@ -6,7 +6,6 @@ import io.arcstore.model.Topology;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,15 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenText {
     private static final Pattern FORMAT = Pattern.compile("arc_([0-9]{1,18})_[0-9a-f]{64}");
-    private static final int SECRET_BYTES = 32;
 
     private TokenText() {}
-
-    public static String generateSecret() {
-        byte[] secret = new byte[SECRET_BYTES];
-        new SecureRandom().nextBytes(secret);
-        return HexFormat.of().formatHex(secret);
-    }
 
     public static String formatToken(long epoch, String secret) {
         return "arc_" + epoch + "_" + secret;
