@@ -59,7 +59,8 @@ At 70,000 pages/s, 36 s of warm-up and 15 s measured, in rotation. Each row chan
   against 10,800 without pacing, but raised p99 from 4.0 to 7.4 ms.
 - **Collectors are within 6%.** The serial one gave 13,089 at 40,000 pages/s, against 11,377 to 11,899 for G1 and Shenandoah (one run
   each). ZGC stays for heaps from 512 MiB on, because its pauses do not grow with the cache fills of a cold workload.
-- Reno instead of BBR, Netty's older pooled allocator and huge pages for `malloc` each stayed inside the spread (one usable run each).
+- Reno instead of BBR, Netty's older pooled allocator and huge pages for `malloc` each stayed inside the spread (one run each).
+  A second run of the first two collapsed to 8,000 pages/s in both lanes, just before the virtual machine failed.
 - **Thread model.** Only one loop per node was built. It is 80% busy at 23,000 pages/s, 30 times a node's share of the
   marketplace's peak, so a large machine should run several nodes.
 

@@ -4,6 +4,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.ControllerHost;
+import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.core.NodeContext;
@@ -20,6 +21,7 @@ import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.LeadershipAudit;
 import io.arcstore.node.replica.ReplicaEnvironment;
 import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ResultEviction;
 import io.arcstore.node.snapshot.LogRetention;
 import io.arcstore.node.snapshot.ReadLatencyMonitor;
 import io.arcstore.node.snapshot.SnapshotReceiver;
@@ -174,6 +176,13 @@ public final class Node implements NodeEndpoint {
     }
 
     @Override
+    public void onRequestRefused(Request request) {
+        if (request instanceof Request.Read || request instanceof Request.Write) {
+            context.counters().increment(request instanceof Request.Read ? Counter.READS : Counter.WRITES);
+        }
+    }
+
+    @Override
     public void onPeerFrame(String peerId, PeerFrame frame) {
         if (!isRunning || !frame.clusterId().equals(context.topology().get().getClusterId())) {
             return;
@@ -259,6 +268,7 @@ public final class Node implements NodeEndpoint {
     private void startRunning() {
         isRunning = true;
         controller.start();
+        new ResultEviction(context, replicas).start();
         runPeriodicWork();
     }
 

@@ -19,6 +19,9 @@ public interface NodeEndpoint {
     /** Handles a client request, whose content is not trusted. {@code responder} is called at most once, perhaps at once. */
     void onRequest(Request request, Consumer<Response> responder);
 
+    /** Counts a request that the host has refused on behalf of the node. */
+    void onRequestRefused(Request request);
+
     void onPeerFrame(String peerId, PeerFrame frame);
 
     /** Reports that the connection to a peer was reset or refused, which starts failover at once. */

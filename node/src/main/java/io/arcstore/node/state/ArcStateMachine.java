@@ -160,6 +160,10 @@ public final class ArcStateMachine {
             outcome = switch (command) {
                 case null -> applyMembership(entry.membership());
                 case ApplyWrite apply -> applyWrite(apply, workingSet);
+                case Command.EvictResults eviction -> {
+                    results.applyEviction(eviction, appliedIndex + 1);
+                    yield new Outcome.Completed();
+                }
                 case SetFence setFence -> applyFence(setFence.fence());
                 case SplitArc splitArc -> applySplit(splitArc.split(), entry.term(), workingSet, pieceConsumer);
                 case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);

@@ -23,6 +23,9 @@ public sealed interface Command {
     /** Sets the write fence. It has no effect while a transaction is open, and is then proposed again. */
     record SetFence(Fence fence) implements Command {}
 
+    /** Evicts the write results that have expired. With {@code isUrgent}, those of request ids expire sooner. */
+    record EvictResults(long timeMillis, boolean isUrgent) implements Command {}
+
     /** Splits the arc, and makes {@code leader} lead the new arcs. It has no effect while a transaction is open. */
     record SplitArc(Split split, Voter leader) implements Command {}
 

@@ -7,6 +7,7 @@ import io.arcstore.protocol.RequestId;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,12 @@ public final class RecordedResults {
             ErrorCode.DRAINING,
             ErrorCode.UNAVAILABLE);
 
+    /** The retention of request ids on a node that is short of memory. It exceeds a client's default timeout. */
+    private static final long URGENT_RETENTION_MILLIS = TimeUnit.SECONDS.toMillis(30);
+
+    /** How long after its expiry a result may wait for a write to evict it. This bounds the rate of eviction entries. */
+    private static final long EVICTION_DELAY_MILLIS = TimeUnit.SECONDS.toMillis(30);
+
     private final int maxCount;
     private final ResultRing byRequestId;
     private final ResultRing byKey;
@@ -42,6 +49,10 @@ public final class RecordedResults {
 
     long getEvictedKeyIndex() {
         return byKey.getEvictedIndex();
+    }
+
+    public int getRequestCount() {
+        return byRequestId.getCount();
     }
 
     public int getKeyCount() {
@@ -82,6 +93,16 @@ public final class RecordedResults {
         }
     }
 
+    public boolean isEvictionDue(Command.EvictResults eviction) {
+        return byRequestId.hasExpiredResult(getRequestExpiryMillis(eviction) - EVICTION_DELAY_MILLIS)
+                || byKey.hasExpiredResult(eviction.timeMillis() - EVICTION_DELAY_MILLIS);
+    }
+
+    void applyEviction(Command.EvictResults eviction, long index) {
+        byRequestId.evictResults(getRequestExpiryMillis(eviction), maxCount, index);
+        byKey.evictResults(eviction.timeMillis(), Integer.MAX_VALUE, index);
+    }
+
     /** Encodes all results, for a snapshot or for the pieces of a split. */
     public byte[] encode() {
         byte[] requestIds = byRequestId.encodeSection();
@@ -108,6 +129,11 @@ public final class RecordedResults {
     void deleteChunks(BufferedStore store, long arcId, long maxIndex) {
         byRequestId.deleteChunks(store, arcId, maxIndex);
         byKey.deleteChunks(store, arcId, maxIndex);
+    }
+
+    private static long getRequestExpiryMillis(Command.EvictResults eviction) {
+        return eviction.timeMillis()
+                + (eviction.isUrgent() ? ResultRing.Kind.REQUEST_IDS.retentionMillis - URGENT_RETENTION_MILLIS : 0);
     }
 
     private @Nullable Outcome findByKey(IdempotencyKey key) {

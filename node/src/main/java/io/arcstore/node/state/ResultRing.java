@@ -24,6 +24,7 @@ final class ResultRing {
     private static final int TIME_MILLIS = 3;
     private static final int RESULT = 4;
     private static final int FIELD_COUNT = 5;
+    private static final int MIN_CAPACITY = 16;
 
     /** What the ids of a ring are. The tag is stored. */
     enum Kind {
@@ -49,7 +50,7 @@ final class ResultRing {
     /** The highest log index in each stored chunk. */
     private final Deque<Long> chunkIndexes = new ArrayDeque<>();
 
-    private long[] ring = new long[16 * FIELD_COUNT];
+    private long[] ring = new long[MIN_CAPACITY * FIELD_COUNT];
     private long firstNumber;
     private long firstUnstoredNumber;
     private long nextNumber;
@@ -101,6 +102,11 @@ final class ResultRing {
             numbersByHash.remove(hashId(getField(firstNumber, ID_HIGH), getField(firstNumber, ID_LOW)), firstNumber);
             firstNumber++;
         }
+        int capacity = Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(getCount()));
+        if (4 * capacity * FIELD_COUNT <= ring.length) {
+            resizeRing(capacity * FIELD_COUNT);
+            numbersByHash.trim(capacity);
+        }
     }
 
     void appendResult(long idHigh, long idLow, long index, long timeMillis, long result) {
@@ -151,14 +157,18 @@ final class ResultRing {
 
     private void appendFields(long[] fields) {
         if (getCount() * FIELD_COUNT == ring.length) {
-            long[] grown = new long[2 * ring.length];
-            for (long number = firstNumber; number < nextNumber; number++) {
-                System.arraycopy(ring, getOffset(ring, number), grown, getOffset(grown, number), FIELD_COUNT);
-            }
-            ring = grown;
+            resizeRing(2 * ring.length);
         }
         System.arraycopy(fields, 0, ring, getOffset(ring, nextNumber), FIELD_COUNT);
         numbersByHash.put(hashId(fields[ID_HIGH], fields[ID_LOW]), nextNumber++);
+    }
+
+    private void resizeRing(int length) {
+        long[] resized = new long[length];
+        for (long number = firstNumber; number < nextNumber; number++) {
+            System.arraycopy(ring, getOffset(ring, number), resized, getOffset(resized, number), FIELD_COUNT);
+        }
+        ring = resized;
     }
 
     private byte[] encodeFrom(long startNumber) {

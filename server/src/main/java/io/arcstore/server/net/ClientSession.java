@@ -44,6 +44,7 @@ final class ClientSession implements Session {
     /** What all client sessions of a node have in common. */
     record Shared(
             NodeLoop loop,
+            Consumer<Request> refusalListener,
             RequestBudget requestBudget,
             RequestScheduler requestScheduler,
             ByteBudget outputBudget,
@@ -89,6 +90,7 @@ final class ClientSession implements Session {
         try {
             authorizer.checkRequest(request);
         } catch (ArcstoreException refusal) {
+            shared.refusalListener().accept(request);
             reservation.release();
             sendResponse(callId, Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage())));
             return;
@@ -187,6 +189,7 @@ final class ClientSession implements Session {
 
         @Override
         public void refuse() {
+            shared.refusalListener().accept(request);
             accept(TOO_MANY_REQUESTS);
         }
 

@@ -63,6 +63,7 @@ public final class NodeNetwork {
         httpHandlerFactory = () -> new NodeHttpHandler(getNode(), credentials, metrics, configuration.dataDirectory());
         clients = new ClientSession.Shared(
                 loop,
+                request -> getNode().onRequestRefused(request),
                 new RequestBudget(limitBytes),
                 new RequestScheduler(loop),
                 new ByteBudget(limitBytes),

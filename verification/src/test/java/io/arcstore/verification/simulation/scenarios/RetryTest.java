@@ -10,6 +10,7 @@ import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.MessageHold;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -59,6 +60,27 @@ class RetryTest extends Scenario {
         healCluster();
 
         assertThat(awaitErrorCode(write.reply())).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(client.awaitJson(PROFILE)).isNull();
+    }
+
+    @Test
+    void idleArcFreesItsResultsOnEveryReplica() {
+        for (int count = 0; count < MAX_RECORDED_RESULTS; count++) {
+            client.put(PROFILE, OLD_VALUE).awaitValue();
+        }
+        long arcId = cluster.getInspector().getArc(PROFILE).id();
+        Function<String, Integer> countResults = nodeId -> cluster.getInspector()
+                .findReplica(nodeId, arcId)
+                .findMachine()
+                .getResults()
+                .getRequestCount();
+
+        cluster.runFor(240 * SECOND);
+        assertThat(OWNERS.stream().map(countResults)).containsOnly(MAX_RECORDED_RESULTS);
+        cluster.runFor(120 * SECOND);
+        assertThat(OWNERS.stream().map(countResults)).containsOnly(0);
+
+        client.delete(PROFILE).awaitValue();
         assertThat(client.awaitJson(PROFILE)).isNull();
     }
 
