@@ -11,19 +11,27 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.Router;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks members for their status, each at most once. It runs on the loop of a router that has a topology. */
 final class StatusQuery {
+    /** Without a limit, the handshakes with 1,000 nodes delay each other beyond the timeout, and live nodes look dead. */
+    private static final int MAX_ACTIVE_CALLS = 128;
+
     private final Router router;
     private final long timeoutNanos;
     private final Map<String, CompletableFuture<Response>> responsesByAddress = new HashMap<>();
+    private final Queue<Runnable> queuedCalls = new ArrayDeque<>();
+    private int activeCallCount;
+    private boolean isStartingCalls;
 
     StatusQuery(Router router, Duration timeout) {
         this.router = router;
@@ -101,7 +109,25 @@ final class StatusQuery {
 
     private CompletableFuture<Response> callNode(String address, Request request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        router.callNode(address, request, timeoutNanos, response::complete);
+        queuedCalls.add(() -> router.callNode(address, request, timeoutNanos, result -> {
+            activeCallCount--;
+            startQueuedCalls();
+            response.complete(result);
+        }));
+        startQueuedCalls();
         return response;
+    }
+
+    /** A call can fail before it returns, so a nested invocation leaves the queue to the outer one. */
+    private void startQueuedCalls() {
+        if (isStartingCalls) {
+            return;
+        }
+        isStartingCalls = true;
+        while (activeCallCount < MAX_ACTIVE_CALLS && !queuedCalls.isEmpty()) {
+            activeCallCount++;
+            queuedCalls.remove().run();
+        }
+        isStartingCalls = false;
     }
 }

@@ -71,6 +71,10 @@ public final class Topology {
 
     /** Returns what changed after {@code baseEpoch}: the whole topology for 0. */
     public TopologyDelta getDeltaSince(long baseEpoch) {
+        if (baseEpoch >= epoch) {
+            // Clients ping with this request, so it must not scan the arcs.
+            return new TopologyDelta(clusterId, baseEpoch, epoch, null, List.of());
+        }
         List<Placement> changed = Arrays.stream(placements)
                 .filter(placement -> placement.updatedEpoch() > baseEpoch)
                 .toList();

@@ -24,15 +24,15 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code arcstore bench epochs}. Each node is asked with its own epoch, so the polling does not spread a new one. */
+/** {@code arcstore bench epochs}. It asks for an empty delta, since fetching each epoch from every node would delay the answers. */
 @Command(
         name = "epochs",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         description =
-                "Polls every node each 100 ms, and prints how long each new epoch took from the first node to the last.")
+                "Polls every node each 200 ms, and prints how long each new epoch took from the first node to the last.")
 public final class EpochsCommand implements Callable<Integer> {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
     @Spec
@@ -58,9 +58,17 @@ public final class EpochsCommand implements Callable<Integer> {
                         member -> pollers.execute(() -> pollNode(client, member, topology.getEpoch(), deadlineNanos)));
             }
             PrintWriter output = spec.commandLine().getOut();
+            long firstMillis = arrivalMillisByEpoch.values().stream()
+                    .mapToLong(LongSummaryStatistics::getMin)
+                    .min()
+                    .orElse(0);
             arrivalMillisByEpoch.forEach((epoch, arrivals) -> output.printf(
-                    "epoch %d reached %d of %d nodes within %d ms%n",
-                    epoch, arrivals.getCount(), members.size(), arrivals.getMax() - arrivals.getMin()));
+                    "epoch %d appeared at %d ms and reached %d of %d nodes within %d ms%n",
+                    epoch,
+                    arrivals.getMin() - firstMillis,
+                    arrivals.getCount(),
+                    members.size(),
+                    arrivals.getMax() - arrivals.getMin()));
             output.flush();
         }
         return 0;
@@ -69,7 +77,8 @@ public final class EpochsCommand implements Callable<Integer> {
     private void pollNode(ArcstoreClient client, Member member, long initialEpoch, long deadlineNanos) {
         long knownEpoch = initialEpoch;
         while (System.nanoTime() - deadlineNanos < 0) {
-            Response response = client.callNode(member.address(), new Request.GetTopology(knownEpoch), CALL_TIMEOUT);
+            Response response =
+                    client.callNode(member.address(), new Request.GetTopology(Long.MAX_VALUE), CALL_TIMEOUT);
             while (response instanceof Response.TopologyResult result
                     && knownEpoch < result.delta().epoch()) {
                 recordArrival(++knownEpoch);
