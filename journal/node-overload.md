@@ -34,3 +34,7 @@ reads stop counting after 100 ms, so an arc without a quorum cannot hold every s
 
 Twelve clients that flood and never read still cost a burst: each is served until its socket buffers and 4 MiB are full. Over the 30 s after they
 connected, the others had 315 refusals/s of 12,586 calls/s (2,197 of 9,774 before) and a page p99 of 676 ms (139 ms before, when more were refused).
+
+Reserving a quarter of the request budget for connections with short queues did not help against flooding clients that never read. In
+one run 5.5% of the other calls were refused, at a page p99 of 334 ms, so it was not kept. The suspected cause is that one iteration
+decodes up to 1 MiB from each flooding connection; that was not isolated. The same run kept 82% of its peak of 73,185 calls/s at 5 times that rate.
