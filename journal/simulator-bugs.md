@@ -86,6 +86,26 @@ the logs of several nodes to hang before a power loss, so that became a fault of
 Seeds alone would miss some serious bugs in a short run, and any change of the code sends a seed down another path. So the
 planted bugs are tied to scripts, and seven of the failures above have a script in `RegressionTest`.
 
+## The long run
+
+Seeds 1 to 100,000 all pass on commit 5ba21fd. They took under an hour on 10 threads of a shared machine, and cover
+503 simulated hours. Seeds 100,001 to 125,000 pass on four later commits, the last 5,000 of them on 1f9240b.
+
+| In the 100,000 seeds | Count |
+|---|---|
+| Client calls | 50,732,997 |
+| Faults | 4,257,424 |
+| Disks emptied or rolled back | 184,100 |
+| Moves of data arcs | 605,776 |
+| Moves of the controller | 77,329 |
+| Arcs created by splits | 622,954 |
+| Cross-arc reads | 7,249,750 |
+| Cross-arc writes | 1,655,094 |
+| Resumes checked | 68,453 |
+| Members removed | 14,523 |
+| Outages of one node with progress demanded | 28,650 |
+| Nodes declared lost | 852 |
+
 ## 1,000 nodes
 
 `scripts/simulate --scale 1000`, one run: 20,001 arcs, no client load, one-way delays of 0.03 to 0.5 ms and syncs of up to
