@@ -34,7 +34,7 @@ tunnel threads 60 to 90% busy. The event loops were a third busy. A slow network
 Our first fix for the floor index waited for the pending attempt without a limit. The simulator rejected it (seed 121): behind a silent node the write used up its whole
 timeout, logging a refusal five times a second.
 
-Growth moved 8.3% of the bytes here, but overlapped a paused node, a power loss and a zone partition, which repeat copies. The recorded history of 154,839 operations passed.
+Growth moved at least 8.2% of the bytes here, but overlapped a paused node, a power loss and a zone partition, which repeat copies. The recorded history of 154,839 operations passed.
 
 ## Run 2: 120 machines of 4 cores with two nodes each, 40 generators
 
@@ -44,7 +44,7 @@ be asked more often without breaking the limit of two nodes. Giving each generat
 whose host withheld 40% never kept up.
 
 Migration ran at 7.5 MB/s per new node, although the throttle's floor is 16 MiB/s. A chunk held 4 ms of the rate and only one is in flight, so any longer round trip
-lowered the rate. A chunk now covers two round trips.
+lowered the rate. A chunk now covers two round trips; run 3 reached 15.7 MB/s, though with larger documents.
 
 ## 1,000 nodes: 125 machines of 4 cores with eight nodes each
 
@@ -60,3 +60,14 @@ Starting and initializing took 73 s. The controller and the planner needed no ch
 - **Throughput per node** depends on the definition. At an equal offered rate a page costs 13% more CPU than on 24 nodes. The closed-loop load reached only 36% per node: the three
   machines of the small cluster were healthy, while a few of the 125 were starved enough to miss heartbeats, which moved 10,000 leaderships. We did not separate that from the effect of twice as many peers
   and 40 times as many client connections on batching.
+
+## Run 3: 240 to 260 nodes with full-size documents
+
+Pages eight times larger changed little: 0.48 cores per node against 0.45, and the same median. The cost is per packet, not per byte.
+
+Three things remain unexplained or unfixed:
+
+- In runs 2 and 3 the top seller stalled for 1.5 and 3.9 s, 10 to 20 s after its appends were first striped, and requests were refused with `OVERLOADED`. Other requests were refused in the same
+  window, and that was also the first window at the full rate, so its generator may be the cause as well as its nodes. We have no profile of either.
+- In both runs many generators fell behind for 20 to 30 s, about 45 s after they started, while the nodes' CPU stayed level. We suspect their compilers or the growth of their heaps from 2 to 4 GB; use a fixed heap.
+- The drain again listed live nodes as unconfirmed, nine of 260, in spite of the limit on status calls. That build still ran two status queries at once. The command was not measured after the second was removed.

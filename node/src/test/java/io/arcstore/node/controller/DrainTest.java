@@ -31,6 +31,17 @@ class DrainTest {
     }
 
     @Test
+    void connectionBrokenByAPastPartitionDoesNotBlockTheResume() {
+        drain("n2");
+        cluster.disconnectedNodes.add("n3");
+
+        assertThat(cluster.call(
+                        new ControllerRequest.Resume(cluster.getTopology().getEpoch())))
+                .isInstanceOf(FenceProgress.class);
+        assertThat(cluster.disconnectedNodes).isEmpty();
+    }
+
+    @Test
     void drainIsIncompleteUntilEveryArcHasReportedItsFenceAlsoAcrossAFailover() {
         cluster.arcs.get(1L).isStalled = true;
         FenceProgress progress = drain("n2");

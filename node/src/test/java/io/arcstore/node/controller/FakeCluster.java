@@ -21,6 +21,7 @@ import io.arcstore.protocol.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -42,6 +43,8 @@ final class FakeCluster implements Scheduler {
     private static final long MAX_WAIT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     final Set<String> downNodes = new TreeSet<>();
+    /** The next call to each of these nodes fails at once. */
+    final Set<String> disconnectedNodes = new HashSet<>();
     /** Nodes that answer, but stay on the given epoch. */
     final Map<String, Long> staleEpochs = new TreeMap<>();
 
@@ -285,6 +288,8 @@ final class FakeCluster implements Scheduler {
         public void call(String calleeId, Request request, long timeoutNanos, Consumer<Response> callback) {
             if (downNodes.contains(calleeId)) {
                 timeOut(timeoutNanos, callback);
+            } else if (disconnectedNodes.remove(calleeId)) {
+                timeOut(STEP_NANOS, callback);
             } else {
                 schedule(STEP_NANOS, () -> callback.accept(getStatus(calleeId)));
             }
