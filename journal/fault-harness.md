@@ -53,6 +53,8 @@ Five nodes of 1 GiB, on 22 cores that they shared with unrelated work (load aver
 | 4 | 11 min | 2,447,861 | All | Answers right; no progress in round 36 (finding 1) |
 | 4 | 21 min | 3,522,722 | All | Answers right; stopped in round 36 by a harness bug (finding 2) |
 | 5 | 10 min | 1,133,797 | All, with cursors and idempotency keys | Histories right; two false alarms (finding 3) |
+| 4 | 30 min | 5,786,677 | All; 107 faults | Answers right; a node ran out of memory in round 49 (finding 5) |
+| 6 | 6 min | | All | Cancelled to test the fix; no violation until then |
 
 ## Power loss and partitions on separate machines
 
@@ -79,6 +81,16 @@ All 1,442,751 operations were linearizable, with 69,540 calls on split roots and
 2. **Harness bug.** It repeated `cluster recover` until the command refused a node that had meanwhile been removed. It now runs it once.
 3. **Harness bug.** It rejected `OUTCOME_UNKNOWN` for a repetition that timed out after 300 ms, which is a valid answer.
 4. **Throughput collapsed under overload.** See below.
+5. **Recorded write results leaked until a node could not restart.** After SIGKILL, a node with 512 MiB of heap and a 56 MB document store exited
+   with `OutOfMemoryError`. A copy of it, started with more heap, held 275 MB of `long[]` and 93 MB of `byte[]`; the cluster had 1,144 arcs.
+   Only a write to an arc evicted its results, a split copied all of them into each piece, and the ring never shrank. Idle arcs now evict
+   their results, sooner under memory pressure, and rings shrink. For the final read of that run, the node was started by hand with 4 GiB.
+
+The three runs of seed 4 that ended early were meant to last an hour. The third added SIGTERM to the faults, which changed their sequence, and
+raised the rate from 6,000 to 9,000 calls/s.
+
+Suspected, not shown: after a restart that leaves logs without a replica, a checkpoint waits until all replicas are applied at one instant, and
+a start loads the whole log. Three logs had 174 to 277 MB on disk with a checkpoint interval of 128 MiB.
 
 ## Overload
 
@@ -90,9 +102,14 @@ writes. Single runs.
 | fc13e1a | Idle 8-core VM | 29,143 | 3,300/s (11%); most calls time out | No success for 10 s |
 | 1a9c273, router sheds load | The same | 27,392 | 8,306/s (30%); refusals take 4.3 s at p99 | No page for 5 s |
 | a3e48db | Shared | 29,623 | 14,721/s (50%); refusals take 4.8 s at p99 | Normal in the fifth second |
+| b163f9c, nodes bound active reads | Shared, load average 100 | 43,993 | 45,623/s (104%); all others refused, 0.9 s at p99 | No refusal after the first second |
 
-Memory stayed within the limit in each (at most 970 MiB resident). In the last run the nodes accepted 58,000 reads/s and delivered 9,000.
+Memory stayed within the limit in each (at most 970 MiB resident). At a3e48db the nodes accepted 58,000 reads/s and delivered 9,000.
 Peer frames fell from 7,000/s to 150/s, so each iteration of the event loop took on about a thousand reads. A third to a half of the reads
 had been sent on to a follower, and about half of the probes were hedged. Admission was bounded only by bytes and by 16,384 pending reads, and a
 connection with unsent output was paused, so the queue moved into socket buffers where nothing could refuse it. Twelve clients that
 stopped reading made 18% of the other calls fail over 30 s.
+
+At b163f9c the command still reports two violations. Page p99 in seconds 6 to 10 after the overload was 28 ms, against a budget of 15 ms;
+it was 39 ms before the overload, so this machine cannot decide that check. With the twelve stalled clients, 2.5% of the other calls were
+refused and page p99 was 541 ms. That is a real miss.
