@@ -89,7 +89,7 @@ planted bugs are tied to scripts, and seven of the failures above have a script 
 ## The long run
 
 Seeds 1 to 100,000 all pass on commit 5ba21fd. They took under an hour on 10 threads of a shared machine, and cover
-503 simulated hours. Seeds 100,001 to 125,000 pass on four later commits, the last 5,000 of them on 1f9240b.
+503 simulated hours. Seeds 100,001 to 142,000 pass on five later commits, the last 17,000 of them on 2a83033.
 
 | In the 100,000 seeds | Count |
 |---|---|
