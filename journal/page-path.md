@@ -74,3 +74,9 @@ figures above include them.
 The first version hedged a probe after 4 ms by the clock. A saturated loop took its own delay for that of the witness, and up to 98%
 of pages touched three nodes, which added to the load. Counting the loop's own sweeps instead left 5 to 10% at 70,000 pages/s, and
 under 0.5% at 40,000.
+
+At 25,000 writes/s on a shared machine, writes stalled for 1.0 to 1.5 s every 13 s, once per checkpoint. Our first guess, the deletion of
+log segments, was wrong: recycling 64 instead of 16 changed nothing. The larger memtable now fills just as the checkpoint asks for a flush,
+and RocksDB stops writes while two memtables are unflushed. With three, three of the four stalls of a 45 s run were gone, and the slowest
+write after the fourth second took 0.4 s. One stall remained, with 3,552 refusals against 155 to 209 before. That run shared the machine with
+the simulator, and each variant ran once.

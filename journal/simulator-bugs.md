@@ -64,8 +64,8 @@ announces itself once it has applied the split.
 
 | Seeds | Cause | Change |
 |---|---|---|
-| 52 | A first attempt on an old epoch got the recorded result of its own retry, which is right. | The epoch check skips a write whose retry has reached a node. |
-| 114 | With 8 recorded results, a retry found its result evicted and had an unknown outcome without any fault, as designed. | Runs without faults keep at least 256 results. |
+| 52 | A first attempt on an old epoch got the recorded result of its own retry, which is right. | The epoch check skips a write whose retry has reached a node on a current epoch. A review found that the first correction skipped it after any retry. |
+| 114 | With 8 recorded results, a retry found its result evicted and had an unknown outcome without any fault, as designed. | Such runs first kept at least 256 results, which a review rejected as a weaker workload. They now allow one unknown outcome for each retry that met the eviction floor. |
 | 12604 | A node that started during the locality check counted as contacted, with counters of zero. Seed 1344 had the same symptom. | Only a count above zero is a contact. |
 | 8283 | A cross-arc read from before the healing finished during the locality check. | The run waits 3 s after the last outage. |
 

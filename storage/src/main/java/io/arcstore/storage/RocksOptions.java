@@ -30,6 +30,9 @@ final class RocksOptions implements AutoCloseable {
     private static final int MAX_CACHE_SHARD_BITS = 5;
     private static final int BLOCK_BYTES = 16 << 10;
     private static final int FILTER_BITS_PER_KEY = 10;
+
+    /** With two, writes stop when a checkpoint asks for a flush while another one runs. */
+    private static final int MAX_MEMTABLE_COUNT = 3;
     /** Every read examines the range tombstones of the memtable. */
     private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 64;
     /** A file is compacted if half of this many adjacent entries are tombstones. */
@@ -96,6 +99,7 @@ final class RocksOptions implements AutoCloseable {
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setWriteBufferSize(memtableBytes)
+                .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
                 .setMaxBytesForLevelBase(4 * memtableBytes);
@@ -106,6 +110,7 @@ final class RocksOptions implements AutoCloseable {
         return registerObject(new ColumnFamilyOptions())
                 .setTableFormatConfig(createTableConfig())
                 .setWriteBufferSize(memtableBytes / 2)
+                .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION);
     }
 

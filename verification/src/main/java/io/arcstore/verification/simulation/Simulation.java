@@ -30,9 +30,6 @@ public final class Simulation {
     private static final List<String> FAILED_OUTCOMES =
             List.of("read_unavailable", "write_unavailable", "write_outcome_unknown");
 
-    /** With fewer recorded results, a retry can find its result evicted, which is an unknown outcome by design. */
-    private static final int MIN_RESULTS_FOR_RETRIES = 256;
-
     private final ClusterConfig config;
     private final RandomSource random;
     private final SimulatedCluster cluster;
@@ -89,7 +86,7 @@ public final class Simulation {
 
     /** Without faults, no order and no change of the members may make a call fail. */
     private void runLoad() {
-        boolean hasFaults = config.options().maxRecordedResults() < MIN_RESULTS_FOR_RETRIES || random.drawChance(0.88);
+        boolean hasFaults = random.drawChance(0.88);
         if (!hasFaults || random.drawChance(0.8)) {
             cluster.awaitHealthy();
         }
@@ -107,7 +104,11 @@ public final class Simulation {
         cluster.runFor(SECOND);
         data.stop();
         for (String outcome : FAILED_OUTCOMES) {
-            if (!hasFaults && cluster.getEnvironment().coverage().getCount(outcome) > 0) {
+            // A retry whose result may have been evicted has an unknown outcome by design.
+            long allowedCount = outcome.equals("write_outcome_unknown")
+                    ? cluster.getEnvironment().coverage().getCount("retries_after_eviction")
+                    : 0;
+            if (!hasFaults && cluster.getEnvironment().coverage().getCount(outcome) > allowedCount) {
                 throw new AssertionError("a run without faults has the outcome " + outcome);
             }
         }

@@ -3,6 +3,7 @@ package io.arcstore.verification.simulation.checks;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.replica.ArcReplica;
@@ -28,7 +29,10 @@ final class WriteMonitor {
     private record ClosedFence(long arcId, long epoch) {}
 
     private final SimulatedCluster cluster;
+    /** The writes of which a retry has arrived on a current epoch. */
     private final Set<RequestId> retriedIds = new HashSet<>();
+
+    private final Set<RequestId> evictedIds = new HashSet<>();
     private final Map<ClosedFence, Long> fencedVersions = new HashMap<>();
 
     WriteMonitor(SimulatedCluster cluster) {
@@ -38,7 +42,11 @@ final class WriteMonitor {
     /** Returns the check of the response to a request that a node is about to handle. */
     Consumer<Response> observeCall(Request request) {
         if (request instanceof Request.Write retry && retry.isRetry()) {
-            retriedIds.add(retry.id());
+            Placement placement = cluster.getTopology().findPlacement(retry.arcId());
+            if (placement == null || retry.arcEpoch() >= placement.arc().getEpoch()) {
+                retriedIds.add(retry.id());
+            }
+            return response -> countEviction(retry, response);
         } else if (request instanceof Request.Write write) {
             Placement placement = cluster.getTopology().findPlacement(write.arcId());
             if (placement != null && write.arcEpoch() < placement.arc().getEpoch()) {
@@ -70,6 +78,14 @@ final class WriteMonitor {
                 throw new AssertionError("P4: the last version changed from " + version + " to "
                         + machine.getLastVersion() + " behind " + fence);
             }
+        }
+    }
+
+    private void countEviction(Request.Write retry, Response response) {
+        if (response instanceof Response.Refusal refusal
+                && refusal.code() == ErrorCode.STALE_FLOOR
+                && evictedIds.add(retry.id())) {
+            cluster.getEnvironment().coverage().increment("retries_after_eviction");
         }
     }
 
