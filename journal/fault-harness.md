@@ -55,6 +55,8 @@ Five nodes of 1 GiB, on 22 cores that they shared with unrelated work (load aver
 | 5 | 10 min | 1,133,797 | All, with cursors and idempotency keys | Histories right; two false alarms (finding 3) |
 | 4 | 30 min | 5,786,677 | All; 107 faults | Answers right; a node ran out of memory in round 49 (finding 5) |
 | 6 | 6 min | | All | Cancelled to test the fix; no violation until then |
+| 4 | 20 min | 6,632,919 | All; 131 faults, at 477d4f3 | Answers right, and round 49 passed; no progress in round 59 (finding 6) |
+| 7 | 10 min | 2,251,106 | All; 73 faults, at 940082f | Every promise passed |
 
 ## Power loss and partitions on separate machines
 
@@ -85,8 +87,11 @@ All 1,442,751 operations were linearizable, with 69,540 calls on split roots and
    with `OutOfMemoryError`. A copy of it, started with more heap, held 275 MB of `long[]` and 93 MB of `byte[]`; the cluster had 1,144 arcs.
    Only a write to an arc evicted its results, a split copied all of them into each piece, and the ring never shrank. Idle arcs now evict
    their results, sooner under memory pressure, and rings shrink. For the final read of that run, the node was started by hand with 4 GiB.
+   After the fix, one node held 50 MB of `long[]` at the end of a run with more operations.
+6. **An empty member did not rejoin when all of its seeds had been removed.** n13 had the seeds n1 to n8, which had all been replaced, and
+   retried them for the whole two minutes. It used the addresses of the peers that connected to it only if it had no seeds at all.
 
-The three runs of seed 4 that ended early were meant to last an hour. The third added SIGTERM to the faults, which changed their sequence, and
+The first three runs of seed 4 were meant to last an hour. The third added SIGTERM to the faults, which changed their sequence, and
 raised the rate from 6,000 to 9,000 calls/s.
 
 Suspected, not shown: after a restart that leaves logs without a replica, a checkpoint waits until all replicas are applied at one instant, and
