@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +43,7 @@ final class ClusterJoiner implements AutoCloseable {
     private volatile boolean isClosed;
     private int attemptCount;
 
-    /** {@code peerAddresses} replace the seeds of a node that has none. */
+    /** {@code peerAddresses} extend the seeds of an empty node, which may all have left the cluster. */
     ClusterJoiner(NodeConfiguration configuration, NodeLoop loop, Supplier<List<String>> peerAddresses) {
         this.configuration = configuration;
         this.self = configuration.member();
@@ -102,8 +103,10 @@ final class ClusterJoiner implements AutoCloseable {
         Topology stored = CompletableFuture.supplyAsync(() -> Optional.ofNullable(node.getTopology()), loop)
                 .join()
                 .orElse(null);
-        if (seeds.isEmpty() && stored == null) {
-            seeds = peerAddresses.get();
+        if (stored == null) {
+            seeds = Stream.concat(seeds.stream(), peerAddresses.get().stream())
+                    .distinct()
+                    .toList();
         }
         if (seeds.isEmpty() || isSuspended()) {
             return stored != null;
