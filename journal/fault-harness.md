@@ -90,7 +90,7 @@ All 1,442,751 operations were linearizable, with 69,540 calls on split roots and
    After the fix, one node held 50 MB of `long[]` at the end of a run with more operations.
 6. **An empty member did not rejoin when all of its seeds had been removed.** n13 had the seeds n1 to n8, which had all been replaced, and
    retried them for the whole two minutes. It used the addresses of the peers that connected to it only if it had no seeds at all.
-   Three nodes reproduce it: erase one and restart it with an unused address as its seed. Not yet fixed.
+   Three nodes reproduce it: erase one and restart it with an unused address as its seed. An empty node now tries both, and that case rejoins in about a second.
 
 The first three runs of seed 4 were meant to last an hour. The third added SIGTERM to the faults, which changed their sequence, and
 raised the rate from 6,000 to 9,000 calls/s.
