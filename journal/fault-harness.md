@@ -119,3 +119,9 @@ stopped reading made 18% of the other calls fail over 30 s.
 At b163f9c the command still reports two violations. Page p99 in seconds 6 to 10 after the overload was 28 ms, against a budget of 15 ms;
 it was 39 ms before the overload, so this machine cannot decide that check. With the twelve stalled clients, 2.5% of the other calls were
 refused and page p99 was 541 ms. That is a real miss.
+
+## Fixed ports in `FaultHarnessIT`
+
+Two builds that ran at once both failed this test, because it always uses ports 29900 to 29904. One could not bind; the clients and a restarting
+node of the other reached the foreign cluster and got `UNAUTHENTICATED`. A third run, started while those ports were still held, could not bind
+either. Run separately and unchanged, it passed in 54 s on 16 cores and in 158 s on 2. It should reserve its ports as the tests of `cli` do.
