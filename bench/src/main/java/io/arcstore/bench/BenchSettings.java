@@ -110,11 +110,11 @@ public final class BenchSettings {
         getVerification();
     }
 
-    /** Returns the settings of another trial on the same data. */
+    /** Returns the settings of another trial on the same data, without a warm-up. */
     BenchSettings deriveTrial(int trialSeconds, Mix trialMix, double trialTopSellerShare) {
         var derived = new BenchSettings();
         derived.durationSeconds = trialSeconds;
-        derived.warmupSeconds = warmupSeconds;
+        derived.warmupSeconds = 0;
         derived.windowSeconds = windowSeconds;
         derived.shard = shard;
         derived.mix = toChoice(trialMix);

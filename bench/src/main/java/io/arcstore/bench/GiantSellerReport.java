@@ -11,6 +11,7 @@ import java.util.Locale;
  */
 public record GiantSellerReport(
         Report.Measurement growthOrders,
+        Report.Measurement trafficBeforeGrowth,
         Report.Measurement trafficDuringGrowth,
         Report.Measurement trafficAfterGrowth,
         Spread spread,
@@ -47,10 +48,9 @@ public record GiantSellerReport(
 
     String toText() {
         var text = new Formatter(Locale.ROOT);
-        ReportText.appendHeader(text, "shopper page in window");
-        trafficDuringGrowth
-                .windows()
-                .forEach(window -> ReportText.appendRow(text, window.startSeconds() + " s", window.shopperPage()));
+        appendWindows(text);
+        ReportText.appendHeader(text, "before growth");
+        trafficBeforeGrowth.operations().forEach((name, latency) -> ReportText.appendRow(text, name, latency));
         ReportText.appendHeader(text, "during growth");
         growthOrders.operations().values().forEach(latency -> ReportText.appendRow(text, "top_seller_order", latency));
         trafficDuringGrowth.operations().forEach((name, latency) -> ReportText.appendRow(text, name, latency));
@@ -80,5 +80,19 @@ public record GiantSellerReport(
                 deletion.recursiveDeleteMs);
         text.format("Wrong answers:  %,d%n", wrongAnswerCount);
         return text.toString();
+    }
+
+    private void appendWindows(Formatter text) {
+        text.format(
+                "%n%-16s %14s %17s %17s%n", "p99 ms in window", "shopper_page", "top_seller_page", "top_seller_order");
+        for (int index = 0; index < growthOrders.windows().size(); index++) {
+            Report.Window window = trafficDuringGrowth.windows().get(index);
+            text.format(
+                    "%-16s %14.2f %17.2f %17.2f%n",
+                    window.startSeconds() + " s",
+                    window.shopperPage().p99Ms(),
+                    window.topSellerPage().p99Ms(),
+                    growthOrders.windows().get(index).write().p99Ms());
+        }
     }
 }

@@ -63,6 +63,13 @@ final class GiantSellerScenario {
         new Loader(marketplace, settings.getShard(), runner).loadDataset();
         long initialDiskBytes = diskBytes.getAsLong();
 
+        // The warm-up precedes the growth, so that the first split and every write of the growth are measured.
+        BenchSettings baseline =
+                settings.deriveTrial(settings.windowSeconds, settings.getMix(), settings.topSellerShare);
+        baseline.warmupSeconds = settings.warmupSeconds;
+        Report.Measurement trafficBeforeGrowth =
+                startTrial(baseline, settings.rate).join();
+
         int growthSeconds = Math.ceilDiv(growth.orderCount, growth.ordersPerSecond);
         var orders = startTrial(settings.deriveTrial(growthSeconds, Mix.WRITE_ONLY, 1), growth.ordersPerSecond);
         var traffic = startTrial(
@@ -70,8 +77,9 @@ final class GiantSellerScenario {
         cursorCheck.repeatUntil(orders::isDone);
         Report.Measurement trafficDuringGrowth = traffic.join();
 
-        var steady = startTrial(settings, settings.rate);
-        Thread.sleep(Duration.ofSeconds(settings.warmupSeconds));
+        var steady = startTrial(
+                settings.deriveTrial(settings.durationSeconds, settings.getMix(), settings.topSellerShare),
+                settings.rate);
         var meter = new SpreadMeter(sellerPosition, client.getStatus());
         while (!steady.isDone()) {
             Thread.sleep(Duration.ofSeconds(2));
@@ -91,6 +99,7 @@ final class GiantSellerScenario {
         var deletion = new DeletionCheck(client, seller, marketplace, runner).deleteOrders(diskBytes, initialDiskBytes);
         return new GiantSellerReport(
                 orders.join(),
+                trafficBeforeGrowth,
                 trafficDuringGrowth,
                 steady.join(),
                 meter.summarize(),

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * an offset from the end of the warm-up; requests with a negative offset count only as completions. Thread-safe.
  */
 final class Recorder {
-    private record Window(Latencies shopperPages, Latencies sellerPages, Latencies writes) {
+    private record Window(Latencies shopperPages, Latencies sellerPages, Latencies topSellerPages, Latencies writes) {
         Latencies getLatencies(Operation operation) {
             if (operation.isWrite()) {
                 return writes;
@@ -42,7 +42,8 @@ final class Recorder {
 
     Recorder(int durationSeconds, int windowSeconds) {
         this.windowSeconds = windowSeconds;
-        this.windows = Stream.generate(() -> new Window(new Latencies(), new Latencies(), new Latencies()))
+        this.windows = Stream.generate(
+                        () -> new Window(new Latencies(), new Latencies(), new Latencies(), new Latencies()))
                 .limit(Math.ceilDiv(durationSeconds, windowSeconds))
                 .toList();
         for (Operation operation : Operation.values()) {
@@ -57,6 +58,9 @@ final class Recorder {
         sendDelays.recordScheduled();
         sendDelays.recordSuccess(sendDelayNanos);
         getWindow(offsetNanos).getLatencies(operation).recordScheduled();
+        if (operation == Operation.TOP_SELLER_PAGE) {
+            getWindow(offsetNanos).topSellerPages.recordScheduled();
+        }
         getLatencies(operation).recordScheduled();
         if (operation.isWrite()) {
             writes.recordScheduled();
@@ -71,6 +75,9 @@ final class Recorder {
             return;
         }
         getWindow(offsetNanos).getLatencies(operation).recordSuccess(latencyNanos);
+        if (operation == Operation.TOP_SELLER_PAGE) {
+            getWindow(offsetNanos).topSellerPages.recordSuccess(latencyNanos);
+        }
         getLatencies(operation).recordSuccess(latencyNanos);
         if (operation.isWrite()) {
             writes.recordSuccess(latencyNanos);
@@ -100,6 +107,7 @@ final class Recorder {
                         index * windowSeconds,
                         windows.get(index).shopperPages.summarize(),
                         windows.get(index).sellerPages.summarize(),
+                        windows.get(index).topSellerPages.summarize(),
                         windows.get(index).writes.summarize()))
                 .toList();
     }

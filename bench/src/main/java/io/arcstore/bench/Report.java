@@ -36,8 +36,9 @@ public record Report(
         }
     }
 
-    /** The requests that were scheduled in one window of the measurement. */
-    public record Window(int startSeconds, Latency shopperPage, Latency sellerPage, Latency write) {}
+    /** The requests that were scheduled in one window of the measurement. {@code sellerPage} includes the top seller. */
+    public record Window(
+            int startSeconds, Latency shopperPage, Latency sellerPage, Latency topSellerPage, Latency write) {}
 
     /** Mean nodes per successful page, and the fraction of shopper pages that contacted more than two. */
     public record Locality(double nodesPerRead, double nodesPerSellerRead, double readsOverTwoNodesFraction) {}
