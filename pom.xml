@@ -121,7 +121,19 @@
       </dependency>
       <dependency>
         <groupId>io.arcstore</groupId>
+        <artifactId>arcstore-protocol</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.arcstore</groupId>
         <artifactId>arcstore-node</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.arcstore</groupId>
+        <artifactId>arcstore-cli</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
       </dependency>

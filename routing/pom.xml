@@ -21,5 +21,11 @@
       <groupId>io.arcstore</groupId>
       <artifactId>arcstore-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.arcstore</groupId>
+      <artifactId>arcstore-protocol</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

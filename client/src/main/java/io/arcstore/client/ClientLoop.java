@@ -1,7 +1,6 @@
 package io.arcstore.client;
 
 import io.arcstore.protocol.Request;
-import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.routing.RequestSender;
 import io.arcstore.routing.Router;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One I/O thread, with its own router and one connection to each node that it has called. Loops share no state. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class ClientLoop implements Scheduler, RequestSender {
+final class ClientLoop implements SystemClockScheduler, RequestSender {
     /** Room in a connection's queue for pings, and for the requests of calls that have ended. */
     private static final int SPARE_QUEUED_REQUESTS = 1024;
 
@@ -68,16 +67,6 @@ final class ClientLoop implements Scheduler, RequestSender {
         } else {
             defer(() -> router.onNotSent(callId));
         }
-    }
-
-    @Override
-    public long getNanos() {
-        return System.nanoTime();
-    }
-
-    @Override
-    public long getWallClockMillis() {
-        return System.currentTimeMillis();
     }
 
     /** Any thread may call this method. */

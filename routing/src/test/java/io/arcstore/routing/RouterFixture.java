@@ -18,16 +18,14 @@ import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.protocol.ManualScheduler;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScanResult;
-import io.arcstore.protocol.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -38,7 +36,7 @@ import java.util.stream.Stream;
  * A router on a manual clock. The cluster starts with one arc on n1, n2 and n3, led by n1. Nodes that are not paused
  * answer topology requests by themselves; every other request waits in {@link #sent} for the test.
  */
-final class RouterFixture implements Scheduler {
+final class RouterFixture extends ManualScheduler {
     static final int TIMEOUT_MILLIS = 3000;
     static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
     static final List<String> OWNERS = List.of("n1", "n2", "n3");
@@ -49,16 +47,11 @@ final class RouterFixture implements Scheduler {
     final Router router = new Router(this, new SplittableRandom(1), this::recordRequest, List.of("n1:1"));
     Topology topology = createTopology(1, ARC);
 
-    private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
-    private long nowNanos;
-
     record Sent(String node, long callId, Request request) {
         Request.Write asWrite() {
             return (Request.Write) request;
         }
     }
-
-    private record Timer(long dueNanos, Runnable task) {}
 
     /** The callbacks of one call. Its getters check that there was exactly one. */
     record Completion<T>(List<T> results, List<ArcstoreException> failures) {
@@ -142,45 +135,6 @@ final class RouterFixture implements Scheduler {
         sendResponse(
                 request,
                 new Response.ReadResult(1, 1, List.of(request.node()), List.of(new ScanResult(List.of(), false))));
-    }
-
-    void advanceMillis(long millis) {
-        long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
-        while (!timers.isEmpty() && timers.element().dueNanos() <= endNanos) {
-            Timer timer = timers.remove();
-            nowNanos = Math.max(nowNanos, timer.dueNanos());
-            timer.task().run();
-        }
-        nowNanos = endNanos;
-    }
-
-    /** Advances the clock without running timers, as a pause of the client process does. */
-    void skipMillis(long millis) {
-        nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);
-    }
-
-    boolean hasTimers() {
-        return !timers.isEmpty();
-    }
-
-    @Override
-    public long getNanos() {
-        return nowNanos;
-    }
-
-    @Override
-    public long getWallClockMillis() {
-        throw new AssertionError("the router must not read the wall clock");
-    }
-
-    @Override
-    public void defer(Runnable task) {
-        schedule(0, task);
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-        timers.add(new Timer(nowNanos + delayNanos, task));
     }
 
     private void recordRequest(String address, String nodeId, long callId, Request request) {

@@ -12,19 +12,17 @@ import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.net.RequestBudget.Reservation;
 import io.arcstore.server.security.ClientAuthorizer;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of one authenticated client. A request beyond the {@link RequestBudget} is refused with OVERLOADED before
- * the node sees it. While the client does not read its responses, its requests are not read; after that, the results of
- * its reads are replaced by OVERLOADED; and finally the connection times out.
+ * the node sees it. While the client does not read its responses, its requests are neither read nor started; after that,
+ * the results of its reads are replaced by OVERLOADED; and finally the connection times out.
  */
 final class ClientSession implements Session {
-    private static final long PAUSE_UNSENT_BYTES = 4 << 20;
+    private static final long PAUSE_UNSENT_BYTES = 256 << 10;
     private static final long MAX_UNSENT_BYTES = 32 << 20;
     /** Whatever the other clients hold, one with less unsent output than this is served. */
     private static final long GUARANTEED_UNSENT_BYTES = 64 << 10;
@@ -32,13 +30,16 @@ final class ClientSession implements Session {
     private static final Codec<Long> CALL_ID = Codec.of(Long.class);
     private static final Response TOO_MANY_REQUESTS =
             Response.Refusal.of(ErrorCode.OVERLOADED, "the node holds too many unanswered requests");
+    private static final Response WAIT_EXPIRED =
+            Response.Refusal.of(ErrorCode.OVERLOADED, "the request waited too long in the queue of the node");
     private static final Response TOO_MUCH_OUTPUT =
             Response.Refusal.of(ErrorCode.OVERLOADED, "the node holds too many responses that clients have not read");
 
     private final Connection connection;
     private final Shared shared;
     private final ClientAuthorizer authorizer;
-    private final Queue<RequestScheduler.WaitingRequest> waitingRequests = new ArrayDeque<>();
+    private final RequestBudget.Account account;
+    private final RequestScheduler.ConnectionQueue queue;
     private @Nullable Reservation largeFrameReservation;
 
     /** What all client sessions of a node have in common. */
@@ -55,11 +56,19 @@ final class ClientSession implements Session {
         this.authorizer = authorizer;
         this.connection = connection;
         this.shared = shared;
+        this.account = shared.requestBudget().createAccount();
+        this.queue = shared.requestScheduler().createQueue();
     }
 
     @Override
     public int getMaxFrameBytes() {
         return Frames.MAX_REQUEST_BYTES;
+    }
+
+    /** Exceeds what one iteration can start, so that an overload queues in the node, where it can be refused. */
+    @Override
+    public int getMaxFramesPerIteration() {
+        return 2 * RequestScheduler.MAX_ACTIVE_READS;
     }
 
     @Override
@@ -97,7 +106,7 @@ final class ClientSession implements Session {
         }
         Call call = new Call(callId, request, reservation);
         if (call.isReadOrWrite()) {
-            shared.requestScheduler().submitRequest(call, waitingRequests);
+            queue.submitRequest(call);
         } else {
             shared.requestHandler().accept(request, call);
         }
@@ -105,22 +114,25 @@ final class ClientSession implements Session {
 
     @Override
     public void onUnsentBytesChanged() {
-        connection.setReading(!isBehind());
+        boolean isBlocked = connection.isClosed() || isBehind();
+        connection.setReading(!isBlocked);
+        queue.setBlocked(isBlocked);
     }
 
     @Override
     public void onClosed() {
+        queue.setBlocked(true);
         if (largeFrameReservation != null) {
             largeFrameReservation.release();
         }
     }
 
     private @Nullable Reservation reserveOrRefuse(int length, ByteBuf bodyPrefix) {
-        if (shared.requestBudget().canAdmit(length)) {
-            return shared.requestBudget().reserve(length);
+        Reservation reservation = account.tryReserve(length);
+        if (reservation == null) {
+            sendResponse(CALL_ID.read(bodyPrefix), TOO_MANY_REQUESTS);
         }
-        sendResponse(CALL_ID.read(bodyPrefix), TOO_MANY_REQUESTS);
-        return null;
+        return reservation;
     }
 
     /** Returns whether {@code response} can be large, and reports no effect. */
@@ -177,11 +189,6 @@ final class ClientSession implements Session {
         }
 
         @Override
-        public boolean isDeliverable() {
-            return !connection.isClosed() && !isBehind();
-        }
-
-        @Override
         public void start(Runnable listener) {
             onAnswered = listener;
             shared.requestHandler().accept(request, this);
@@ -190,7 +197,7 @@ final class ClientSession implements Session {
         @Override
         public void refuse() {
             shared.refusalListener().accept(request);
-            accept(TOO_MANY_REQUESTS);
+            accept(WAIT_EXPIRED);
         }
 
         @Override

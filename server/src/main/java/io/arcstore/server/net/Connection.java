@@ -40,9 +40,11 @@ final class Connection extends ByteToMessageDecoder {
     private long unsentBytes;
     private long blockedBytes;
     private int bytesToSkip;
+    private int iterationFrameCount;
     private int handshakeTicks;
     private int inputTicks;
     private int outputTicks;
+    private boolean isReadingAllowed = true;
     private boolean isEstablished;
     private boolean isReceivingLargeFrame;
     private boolean isFlushRequested;
@@ -124,7 +126,13 @@ final class Connection extends ByteToMessageDecoder {
         session.onUnsentBytesChanged();
     }
 
-    void setReading(boolean isReading) {
+    void setReading(boolean isAllowed) {
+        isReadingAllowed = isAllowed;
+        updateAutoRead();
+    }
+
+    private void updateAutoRead() {
+        boolean isReading = isReadingAllowed && iterationFrameCount < session.getMaxFramesPerIteration();
         if (channel != null && channel.config().isAutoRead() != isReading) {
             channel.config().setAutoRead(isReading);
         }
@@ -213,6 +221,8 @@ final class Connection extends ByteToMessageDecoder {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes();
+        iterationFrameCount = 0;
+        updateAutoRead();
     }
 
     @Override
@@ -264,6 +274,9 @@ final class Connection extends ByteToMessageDecoder {
         if (availableBytes >= bodyLength) {
             isReceivingLargeFrame = false;
             loop.getEventLoop().countFrame();
+            if (++iterationFrameCount == session.getMaxFramesPerIteration()) {
+                updateAutoRead();
+            }
             session.onFrame(input.skipBytes(Frames.LENGTH_BYTES).readSlice(bodyLength));
         }
     }

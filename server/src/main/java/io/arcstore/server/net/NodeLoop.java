@@ -1,6 +1,6 @@
 package io.arcstore.server.net;
 
-import io.arcstore.protocol.Scheduler;
+import io.arcstore.client.SystemClockScheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * The one thread that runs a node and all of its sockets. An iteration reads the ready sockets, runs the deferred tasks,
  * then flushes each connection that has output, once. After the first failure it runs no further task.
  */
-public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
+public final class NodeLoop implements SystemClockScheduler, Executor, AutoCloseable {
     /** Tasks that keep deferring further tasks yield to the sockets after this many rounds. */
     private static final int MAX_DEFERRED_ROUNDS = 8;
 
@@ -27,16 +27,6 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     /** {@code onFailure} receives each exception of a task, and each one passed to {@link #reportFailure}. */
     public NodeLoop(Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
-    }
-
-    @Override
-    public long getNanos() {
-        return System.nanoTime();
-    }
-
-    @Override
-    public long getWallClockMillis() {
-        return System.currentTimeMillis();
     }
 
     @Override

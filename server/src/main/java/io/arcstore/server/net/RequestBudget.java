@@ -1,14 +1,22 @@
 package io.arcstore.server.net;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Bounds the client requests that a node holds, over all connections. A node need not answer every request, so one that
  * stays unanswered for two periods stops counting.
+ *
+ * <p>The last quarter is reserved for small requests of connections that hold little, so that neither bulk writes nor a
+ * flooding client can shut out the others.
  */
 final class RequestBudget {
     /** Added to the size of each request, for its objects. It also bounds the number of requests. */
     static final int REQUEST_OVERHEAD_BYTES = 1024;
 
     private static final int PERIOD_TICKS = Connection.TRANSFER_TIMEOUT_TICKS;
+
+    /** In the reserved quarter, a connection may hold the free bytes divided by this, so some always remain. */
+    private static final int FREE_BYTES_DIVISOR = 4;
 
     private final long limitBytes;
     private Period current = new Period();
@@ -19,18 +27,38 @@ final class RequestBudget {
         long usedBytes;
     }
 
+    /** The requests of one connection. */
+    final class Account {
+        private long usedBytes;
+
+        private Account() {}
+
+        /** Returns null if there is no room for a request of {@code frameBytes}. */
+        @Nullable
+        Reservation tryReserve(int frameBytes) {
+            long freeBytes = limitBytes - current.usedBytes - previous.usedBytes - frameBytes;
+            boolean isAdmitted = freeBytes >= limitBytes / 4
+                    || (frameBytes <= Connection.LARGE_FRAME_BYTES && usedBytes * FREE_BYTES_DIVISOR <= freeBytes);
+            return isAdmitted ? new Reservation(this, current, (long) frameBytes + REQUEST_OVERHEAD_BYTES) : null;
+        }
+    }
+
     /** The share of one request. Releasing it again has no effect. */
     static final class Reservation {
+        private final Account account;
         private final Period period;
         private long byteCount;
 
-        private Reservation(Period period, long byteCount) {
+        private Reservation(Account account, Period period, long byteCount) {
+            this.account = account;
             this.period = period;
             this.byteCount = byteCount;
+            account.usedBytes += byteCount;
             period.usedBytes += byteCount;
         }
 
         void release() {
+            account.usedBytes -= byteCount;
             period.usedBytes -= byteCount;
             byteCount = 0;
         }
@@ -40,14 +68,8 @@ final class RequestBudget {
         this.limitBytes = limitBytes;
     }
 
-    /** Large requests leave a quarter of the limit to small ones, so that bulk writes cannot shut out reads. */
-    boolean canAdmit(int frameBytes) {
-        long usableBytes = frameBytes > Connection.LARGE_FRAME_BYTES ? limitBytes - limitBytes / 4 : limitBytes;
-        return current.usedBytes + previous.usedBytes + frameBytes <= usableBytes;
-    }
-
-    Reservation reserve(int frameBytes) {
-        return new Reservation(current, (long) frameBytes + REQUEST_OVERHEAD_BYTES);
+    Account createAccount() {
+        return new Account();
     }
 
     void onTick() {

@@ -2,23 +2,34 @@ package io.arcstore.server.net;
 
 import io.arcstore.protocol.Scheduler;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the reads that a node works on at once, so that an overload cannot make started reads time out and waste their work.
- * The others wait, and connections take turns. A burst is served late; only a request that has waited too long is refused.
- * Writes wait in the same order but use no slot, so both kinds are refused in equal proportion. See journal/node-overload.md.
+ * The others wait in one queue for each connection, and the queues are served round-robin. Writes wait in the same order but
+ * use no slot, so both kinds are refused in equal proportion.
+ *
+ * <p>The backlog of a stall drains, and is served late. A queue that does not become empty indicates an overload, and gets
+ * a shorter wait limit. See journal/node-overload.md.
  */
 final class RequestScheduler {
     static final int MAX_ACTIVE_READS = 512;
-    static final int MAX_WAITING_REQUESTS_PER_CONNECTION = 8192;
-    static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A queue is overloaded once it has not been empty for this long. */
+    private static final long OVERLOAD_DETECTION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long MAX_OVERLOADED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** While reads wait, the active ones stop counting this often, so that an unavailable arc cannot block the others. */
-    static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Scheduler scheduler;
-    private final Queue<Queue<WaitingRequest>> nonEmptyQueues = new ArrayDeque<>();
+    /** Each queue with a request is either here or in {@link #blockedQueues}. */
+    private final Queue<ConnectionQueue> readyQueues = new ArrayDeque<>();
+
+    private final Set<ConnectionQueue> blockedQueues = new LinkedHashSet<>();
     private Period period = new Period();
     private boolean isDispatchDeferred;
     private boolean isPeriodEndScheduled;
@@ -29,13 +40,47 @@ final class RequestScheduler {
 
         boolean isRead();
 
-        /** Returns false if the client would not receive the result now. */
-        boolean isDeliverable();
-
         /** {@code onAnswered} runs at most once. */
         void start(Runnable onAnswered);
 
         void refuse();
+    }
+
+    /** The waiting requests of one connection. The {@link RequestBudget} bounds their number. */
+    final class ConnectionQueue {
+        private final Queue<WaitingRequest> requests = new ArrayDeque<>();
+        private long nonEmptySinceNanos;
+        private boolean isBlocked;
+
+        private ConnectionQueue() {}
+
+        void submitRequest(WaitingRequest request) {
+            if (requests.isEmpty()) {
+                if (!isBlocked && readyQueues.isEmpty() && period.activeCount < MAX_ACTIVE_READS) {
+                    startRequest(request);
+                    return;
+                }
+                nonEmptySinceNanos = request.getArrivalNanos();
+                (isBlocked ? blockedQueues : readyQueues).add(this);
+                schedulePeriodEnd();
+            }
+            requests.add(request);
+        }
+
+        /** While {@code isNowBlocked}, the client would not receive a result, so none of its requests is started. */
+        void setBlocked(boolean isNowBlocked) {
+            if (isBlocked && !isNowBlocked && blockedQueues.remove(this)) {
+                readyQueues.add(this);
+                deferDispatch();
+            }
+            isBlocked = isNowBlocked;
+        }
+
+        private boolean isOldestExpired(long nowNanos) {
+            boolean isOverloaded = nowNanos - nonEmptySinceNanos > OVERLOAD_DETECTION_NANOS;
+            return nowNanos - requests.element().getArrivalNanos()
+                    > (isOverloaded ? MAX_OVERLOADED_WAIT_NANOS : MAX_WAIT_NANOS);
+        }
     }
 
     private final class Period implements Runnable {
@@ -44,10 +89,7 @@ final class RequestScheduler {
         @Override
         public void run() {
             activeCount--;
-            if (!nonEmptyQueues.isEmpty() && !isDispatchDeferred) {
-                isDispatchDeferred = true;
-                scheduler.defer(RequestScheduler.this::dispatchRequests);
-            }
+            deferDispatch();
         }
     }
 
@@ -55,19 +97,8 @@ final class RequestScheduler {
         this.scheduler = scheduler;
     }
 
-    /** {@code queue} belongs to the connection of {@code request}, and only this object modifies it. */
-    void submitRequest(WaitingRequest request, Queue<WaitingRequest> queue) {
-        if (nonEmptyQueues.isEmpty() && period.activeCount < MAX_ACTIVE_READS) {
-            startRequest(request);
-        } else if (queue.size() >= MAX_WAITING_REQUESTS_PER_CONNECTION) {
-            request.refuse();
-        } else {
-            if (queue.isEmpty()) {
-                nonEmptyQueues.add(queue);
-            }
-            queue.add(request);
-            schedulePeriodEnd();
-        }
+    ConnectionQueue createQueue() {
+        return new ConnectionQueue();
     }
 
     private void startRequest(WaitingRequest request) {
@@ -79,17 +110,29 @@ final class RequestScheduler {
         }
     }
 
+    private void deferDispatch() {
+        if (!readyQueues.isEmpty() && !isDispatchDeferred) {
+            isDispatchDeferred = true;
+            scheduler.defer(this::dispatchRequests);
+        }
+    }
+
     private void dispatchRequests() {
         isDispatchDeferred = false;
         long nowNanos = scheduler.getNanos();
         // Counted beforehand, because a request that is answered at once frees its slot again.
-        for (int slotCount = MAX_ACTIVE_READS - period.activeCount; slotCount > 0 && !nonEmptyQueues.isEmpty(); ) {
-            Queue<WaitingRequest> queue = nonEmptyQueues.remove();
-            WaitingRequest request = queue.remove();
-            if (!queue.isEmpty()) {
-                nonEmptyQueues.add(queue);
+        for (int slotCount = MAX_ACTIVE_READS - period.activeCount; slotCount > 0 && !readyQueues.isEmpty(); ) {
+            ConnectionQueue queue = readyQueues.remove();
+            boolean isExpired = queue.isOldestExpired(nowNanos);
+            if (queue.isBlocked && !isExpired) {
+                blockedQueues.add(queue);
+                continue;
             }
-            if (nowNanos - request.getArrivalNanos() > MAX_WAIT_NANOS || !request.isDeliverable()) {
+            WaitingRequest request = queue.requests.remove();
+            if (!queue.requests.isEmpty()) {
+                readyQueues.add(queue);
+            }
+            if (isExpired) {
                 request.refuse();
             } else {
                 slotCount -= request.isRead() ? 1 : 0;
@@ -99,14 +142,19 @@ final class RequestScheduler {
     }
 
     private void schedulePeriodEnd() {
-        if (!isPeriodEndScheduled && !nonEmptyQueues.isEmpty()) {
+        if (!isPeriodEndScheduled && !(readyQueues.isEmpty() && blockedQueues.isEmpty())) {
             isPeriodEndScheduled = true;
-            scheduler.schedule(PERIOD_NANOS, () -> {
-                isPeriodEndScheduled = false;
-                period = new Period();
-                dispatchRequests();
-                schedulePeriodEnd();
-            });
+            scheduler.schedule(PERIOD_NANOS, this::endPeriod);
         }
+    }
+
+    private void endPeriod() {
+        isPeriodEndScheduled = false;
+        period = new Period();
+        // The dispatch refuses the expired requests of the blocked queues, which releases their budget.
+        readyQueues.addAll(blockedQueues);
+        blockedQueues.clear();
+        dispatchRequests();
+        schedulePeriodEnd();
     }
 }

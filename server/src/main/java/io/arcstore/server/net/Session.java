@@ -7,6 +7,11 @@ interface Session {
     /** Returns the largest body that the next frame may have. */
     int getMaxFrameBytes();
 
+    /** Returns the number of frames after which the socket is not read again in the same iteration of the loop. */
+    default int getMaxFramesPerIteration() {
+        return Integer.MAX_VALUE;
+    }
+
     /**
      * Decides whether to buffer a frame of more than {@link Connection#LARGE_FRAME_BYTES}, or to skip it.
      *

@@ -3,7 +3,7 @@ package io.arcstore.server.net;
 import static io.arcstore.server.net.RequestScheduler.MAX_ACTIVE_READS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.protocol.Scheduler;
+import io.arcstore.protocol.ManualScheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,33 +14,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RequestSchedulerTest {
-    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
-    private final Queue<Runnable> timers = new ArrayDeque<>();
+    private final ManualScheduler loop = new ManualScheduler();
     private final Queue<Runnable> activeReads = new ArrayDeque<>();
-    private final Map<String, Queue<RequestScheduler.WaitingRequest>> queues = new HashMap<>();
+    private final Map<String, RequestScheduler.ConnectionQueue> queues = new HashMap<>();
     private final List<String> events = new ArrayList<>();
-    private long nowNanos;
-    private final RequestScheduler scheduler = new RequestScheduler(new Scheduler() {
-        @Override
-        public long getNanos() {
-            return nowNanos;
-        }
-
-        @Override
-        public long getWallClockMillis() {
-            return 0;
-        }
-
-        @Override
-        public void defer(Runnable task) {
-            deferredTasks.add(task);
-        }
-
-        @Override
-        public void schedule(long delayNanos, Runnable task) {
-            timers.add(task);
-        }
-    });
+    private final RequestScheduler scheduler = new RequestScheduler(loop);
 
     @BeforeEach
     void occupyEverySlot() {
@@ -68,44 +46,95 @@ class RequestSchedulerTest {
     }
 
     @Test
-    void lateAndUndeliverableReadsAreRefusedWithoutUsingASlot() {
+    void expiredReadsAreRefusedWithoutUsingASlot() {
         submitRequests("late", 1);
-        nowNanos += RequestScheduler.MAX_WAIT_NANOS + 1;
-        submitRequests("stalled", 1);
-        submitRequests("timely", 1);
-        answerReads(1);
+        loop.skipMillis(1001);
+        submitRequests("timely", MAX_ACTIVE_READS);
+        loop.advanceMillis(0);
 
-        assertThat(events).containsExactly("refuse late", "refuse stalled", "start timely");
+        assertThat(events)
+                .hasSize(MAX_ACTIVE_READS + 1)
+                .startsWith("refuse late")
+                .containsOnly("refuse late", "start timely");
     }
 
     @Test
-    void aFullQueueRefusesOnlyItsOwnConnection() {
-        submitRequests("busy", RequestScheduler.MAX_WAITING_REQUESTS_PER_CONNECTION + 1);
-        submitRequests("quiet", 1);
+    void theBacklogOfAStallIsServed() {
+        submitRequests("busy", 20_000);
+        loop.skipMillis(900);
+        while (!activeReads.isEmpty()) {
+            answerReads(activeReads.size());
+        }
 
-        assertThat(events).containsExactly("refuse busy");
+        assertThat(events).hasSize(20_000).containsOnly("start busy");
+    }
+
+    @Test
+    void onlyAQueueThatStaysNonEmptyGetsTheShortWaitLimit() {
+        // Each period starts MAX_ACTIVE_READS, so every request waits 500 ms.
+        submitRequests("busy", 4 * MAX_ACTIVE_READS);
+        for (int periodIndex = 0; periodIndex < 30; periodIndex++) {
+            submitRequests("busy", MAX_ACTIVE_READS);
+            loop.advanceMillis(100);
+        }
+        assertThat(events).containsOnly("start busy");
+
+        events.clear();
+        submitRequests("quiet", 1);
+        loop.skipMillis(300);
+        loop.advanceMillis(0);
+        assertThat(events).containsOnly("refuse busy", "start quiet");
+    }
+
+    @Test
+    void aBlockedConnectionDelaysNoOtherAndIsServedOnceItReads() {
+        submitRequests("stalled", 2);
+        getQueue("stalled").setBlocked(true);
+        answerReads(MAX_ACTIVE_READS);
+        submitRequests("quiet", 1);
+        assertThat(events).containsExactly("start quiet");
+
+        loop.advanceMillis(550);
+        getQueue("stalled").setBlocked(false);
+        loop.advanceMillis(0);
+        assertThat(events).containsExactly("start quiet", "start stalled", "start stalled");
+    }
+
+    @Test
+    void theRequestsOfABlockedConnectionExpire() {
+        answerReads(MAX_ACTIVE_READS);
+        getQueue("stalled").setBlocked(true);
+        submitRequests("stalled", 2);
+        loop.advanceMillis(1100);
+
+        assertThat(events).containsExactly("refuse stalled", "refuse stalled");
+        assertThat(loop.hasTimers()).isFalse();
     }
 
     @Test
     void unansweredReadsBlockTheOthersForOnePeriodOnly() {
         submitRequests("next", MAX_ACTIVE_READS + 1);
 
-        timers.remove().run();
+        loop.advanceMillis(100);
         assertThat(events).hasSize(MAX_ACTIVE_READS);
-        timers.remove().run();
+        loop.advanceMillis(100);
         assertThat(events).hasSize(MAX_ACTIVE_READS + 1).containsOnly("start next");
-        assertThat(timers).isEmpty();
+        assertThat(loop.hasTimers()).isFalse();
     }
 
     private void answerReads(int count) {
         for (int index = 0; index < count; index++) {
             activeReads.remove().run();
         }
-        deferredTasks.remove().run();
+        loop.advanceMillis(0);
+    }
+
+    private RequestScheduler.ConnectionQueue getQueue(String connection) {
+        return queues.computeIfAbsent(connection, _ -> scheduler.createQueue());
     }
 
     private void submitRequests(String connection, int count) {
-        long arrivalNanos = nowNanos;
+        long arrivalNanos = loop.getNanos();
         RequestScheduler.WaitingRequest read = new RequestScheduler.WaitingRequest() {
             @Override
             public long getArrivalNanos() {
@@ -115,11 +144,6 @@ class RequestSchedulerTest {
             @Override
             public boolean isRead() {
                 return !connection.equals("writer");
-            }
-
-            @Override
-            public boolean isDeliverable() {
-                return !connection.equals("stalled");
             }
 
             @Override
@@ -134,7 +158,7 @@ class RequestSchedulerTest {
             }
         };
         for (int index = 0; index < count; index++) {
-            scheduler.submitRequest(read, queues.computeIfAbsent(connection, _ -> new ArrayDeque<>()));
+            getQueue(connection).submitRequest(read);
         }
     }
 }

@@ -2,7 +2,9 @@ package io.arcstore.verification.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.cli.PortRange;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -16,17 +18,20 @@ class FaultHarnessIT {
     Path directory;
 
     @Test
-    void promisesHoldAcrossAnOldDiskAFullRestartAndADrainWithAPausedPeer() {
+    void promisesHoldAcrossAnOldDiskAFullRestartAndADrainWithAPausedPeer() throws IOException {
         ByteArrayOutputStream log = new ByteArrayOutputStream();
         Findings findings = new Findings(new PrintStream(log, true, StandardCharsets.UTF_8));
 
-        int exitCode = new CommandLine(new FaultHarness(findings))
-                .execute(
-                        "--directory=" + directory.resolve("run"),
-                        "--base-port=29900",
-                        "--nodes=4",
-                        "--rate=500",
-                        "--faults=OLD_DISK,KILL_ALL,DRAIN_WITH_PAUSED_PEER");
+        int exitCode;
+        try (PortRange ports = PortRange.reserve()) {
+            exitCode = new CommandLine(new FaultHarness(findings))
+                    .execute(
+                            "--directory=" + directory.resolve("run"),
+                            "--base-port=" + ports.getPort(0),
+                            "--nodes=4",
+                            "--rate=500",
+                            "--faults=OLD_DISK,KILL_ALL,DRAIN_WITH_PAUSED_PEER");
+        }
 
         String report = log.toString(StandardCharsets.UTF_8);
         assertThat(exitCode).as(report).isZero();
