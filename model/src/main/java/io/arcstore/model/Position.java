@@ -1,6 +1,9 @@
 package io.arcstore.model;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Position(byte[] bytes) implements Comparable<Position> {
+    private static final VarHandle BIG_ENDIAN_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     public static final int HASH_BYTES = Long.BYTES;
     /** The inclusive lower bound of all document positions. */
     public static final Position MIN = fromHash(0);
@@ -30,7 +36,7 @@ public record Position(byte[] bytes) implements Comparable<Position> {
     }
 
     public long getRootHash() {
-        return ByteBuffer.wrap(bytes).getLong(0);
+        return (long) BIG_ENDIAN_LONG.get(bytes, 0);
     }
 
     /** Returns the smallest greater position, which precedes every descendant. */
@@ -68,7 +74,22 @@ public record Position(byte[] bytes) implements Comparable<Position> {
 
     @Override
     public int compareTo(Position other) {
-        return Arrays.compareUnsigned(bytes, other.bytes);
+        return compareTo(other.bytes, 0, other.bytes.length);
+    }
+
+    /** Compares with the position in a range of {@code array}. For keys this short it beats the vectorized library call. */
+    public int compareTo(byte[] array, int start, int end) {
+        int lastOffset = Math.min(bytes.length, end - start) - Long.BYTES;
+        for (int offset = 0; ; offset = Math.min(offset + Long.BYTES, lastOffset)) {
+            long word = (long) BIG_ENDIAN_LONG.get(bytes, offset);
+            long otherWord = (long) BIG_ENDIAN_LONG.get(array, start + offset);
+            if (word != otherWord) {
+                return Long.compareUnsigned(word, otherWord);
+            }
+            if (offset == lastOffset) {
+                return bytes.length - (end - start);
+            }
+        }
     }
 
     @Override

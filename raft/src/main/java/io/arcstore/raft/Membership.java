@@ -44,6 +44,23 @@ public record Membership(long epoch, List<Voter> voters, List<Voter> outgoing) {
         return hasMajority(voters, predicate) && (outgoing.isEmpty() || hasMajority(outgoing, predicate));
     }
 
+    /** Returns the number of seats in both sets. */
+    public int getSeatCount() {
+        return voters.size() + outgoing.size();
+    }
+
+    /** Returns a seat by its index: those of {@code voters} come first. */
+    public Voter getSeat(int index) {
+        return index < voters.size() ? voters.get(index) : outgoing.get(index - voters.size());
+    }
+
+    /** Returns whether {@code seatBits}, a bit set of the indexes of occupied seats, has a majority of each set. */
+    public boolean hasQuorum(int seatBits) {
+        int voterCount = voters.size();
+        return Integer.bitCount(seatBits & ((1 << voterCount) - 1)) > voterCount / 2
+                && (outgoing.isEmpty() || Integer.bitCount(seatBits >>> voterCount) > outgoing.size() / 2);
+    }
+
     /** Returns whether, in each set, every possible majority includes a seat that satisfies {@code predicate}. */
     boolean intersectsEveryQuorum(Predicate<Voter> predicate) {
         return !hasMajority(voters, predicate.negate()) && !hasMajority(outgoing, predicate.negate());

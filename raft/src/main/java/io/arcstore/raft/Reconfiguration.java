@@ -52,10 +52,22 @@ final class Reconfiguration {
                 return new Membership(goal.epoch(), seats, current.voters());
             }
         }
+        if (isEverySeatLive(current)) {
+            return null;
+        }
         List<Voter> seats = chooseSeats(current.getNodeIds(), current);
         return seats == null || seats.equals(current.voters())
                 ? null
                 : new Membership(current.epoch(), seats, current.voters());
+    }
+
+    private boolean isEverySeatLive(Membership current) {
+        for (Voter seat : current.voters()) {
+            if (!seat.equals(leader.findInstanceAt(seat.nodeId(), 0))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the seats for {@code nodeIds}, or null if a new node has not caught up or they would lack a live majority. */

@@ -110,6 +110,7 @@ final class BatchTranslator {
     private void changeDocument(long arcId, int lane, Change change) {
         byte[] key = RecordCodec.encodeKey(lane, change.position());
         Change previous = changes.put(key, change);
+        int cachedByteCount = sizeReader.getCache().replaceSize(key, change.getByteCount());
         if (!usage.isTracked(arcId)) {
             return;
         }
@@ -117,6 +118,8 @@ final class BatchTranslator {
             recordUsage(arcId, lane, change, previous.getByteCount());
         } else if (isRangeDeleted(lane, change.position())) {
             recordUsage(arcId, lane, change, ABSENT);
+        } else if (cachedByteCount != SizeCache.UNKNOWN) {
+            recordUsage(arcId, lane, change, cachedByteCount);
         } else {
             uncountedChanges.add(new UncountedChange(arcId, key, change));
         }
@@ -169,6 +172,7 @@ final class BatchTranslator {
         Map<Position, Integer> byteCounts = readByteCounts(range);
         if (byteCounts.size() > MAX_POINT_DELETES_PER_INTERVAL) {
             enclosedChanges.clear();
+            sizeReader.getCache().clear();
             target.deleteRange(startKey, endKey);
             rangeDeletions.add(deletion);
             countChanges();
@@ -181,7 +185,9 @@ final class BatchTranslator {
         enclosedChanges.values().forEach(change -> byteCounts.put(change.position(), change.getByteCount()));
         byteCounts.forEach((position, byteCount) -> {
             Change change = new Change(position, null);
-            changes.put(RecordCodec.encodeKey(lane, position), change);
+            byte[] key = RecordCodec.encodeKey(lane, position);
+            changes.put(key, change);
+            var _ = sizeReader.getCache().replaceSize(key, ABSENT);
             recordUsage(deletion.arcId(), lane, change, byteCount);
         });
     }

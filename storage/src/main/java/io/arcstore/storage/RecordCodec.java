@@ -28,6 +28,10 @@ final class RecordCodec {
         return encodeKey(lane, position.bytes());
     }
 
+    static boolean haveSameRootPrefix(byte[] firstKey, byte[] secondKey) {
+        return Arrays.equals(firstKey, 0, ROOT_PREFIX_BYTES, secondKey, 0, ROOT_PREFIX_BYTES);
+    }
+
     static int decodeLane(byte[] key) {
         return key[0];
     }

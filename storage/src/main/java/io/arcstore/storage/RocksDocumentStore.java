@@ -50,12 +50,15 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     /** Reused, so that its native buffer is allocated once. */
     private final WriteBatch writeBatch = new WriteBatch();
 
-    private volatile SharedSnapshot latestSnapshot;
+    private volatile State latestState;
 
-    private RocksDocumentStore(RocksDatabase database, CallbackDispatcher dispatcher) {
+    /** A snapshot after {@code batchCount} calls of {@link #write}. */
+    private record State(SharedSnapshot snapshot, long batchCount) {}
+
+    private RocksDocumentStore(RocksDatabase database, long memoryBudgetBytes, CallbackDispatcher dispatcher) {
         this.database = database;
         this.dispatcher = dispatcher;
-        sizeReader = new SizeReader(database.rocks());
+        sizeReader = new SizeReader(database.rocks(), new SizeCache(memoryBudgetBytes / 128));
         usage = new UsageTable(database);
         reclaimer = new SpaceReclaimer(database, dispatcher);
         writer = new WorkerPool("arcstore-store-writer", 1, dispatcher);
@@ -64,7 +67,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         flusher = new WorkerPool("arcstore-flusher", 1, dispatcher);
         importer = new RocksImporter(database, dispatcher, this::commitImport);
         hasStoredBatches = database.rocks().getLatestSequenceNumber() > 0;
-        latestSnapshot = new SharedSnapshot(database.rocks(), true);
+        latestState = new State(new SharedSnapshot(database.rocks(), true), 0);
     }
 
     static RocksDocumentStore open(
@@ -77,8 +80,8 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         RocksDatabase database = RocksDatabase.open(directory, isCreationAllowed, memoryBudgetBytes);
         try {
             RocksImporter.deleteAbandonedFiles(directory);
-            RocksDocumentStore store =
-                    new RocksDocumentStore(database, new CallbackDispatcher(eventLoop, onFatalError));
+            RocksDocumentStore store = new RocksDocumentStore(
+                    database, memoryBudgetBytes, new CallbackDispatcher(eventLoop, onFatalError));
             store.resumeMeasurements();
             return store;
         } catch (IOException | RuntimeException exception) {
@@ -105,7 +108,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     public void write(List<StoreOperation> batch, Runnable onWritten) {
         List<StoreOperation> operations = List.copyOf(batch);
         writer.submitTask(() -> {
-            applyBatch(operations);
+            applyBatch(operations, latestState.batchCount() + 1);
             dispatcher.dispatchCallback(onWritten);
         });
     }
@@ -124,16 +127,16 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     }
 
     @Override
-    public <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
+    public <T> void readVersioned(VersionedRead<T> task, Consumer<T> callback) {
         readers.submitTask(() -> {
-            SharedSnapshot snapshot = latestSnapshot;
-            while (!snapshot.tryRetain()) {
-                snapshot = latestSnapshot;
-            }
+            State state = retainLatestState();
             try {
-                runRead(new RocksView(snapshot, reclaimer::reportTombstones), task, callback);
+                runRead(
+                        new RocksView(state.snapshot(), reclaimer::reportTombstones),
+                        view -> task.run(view, state.batchCount()),
+                        callback);
             } finally {
-                snapshot.release();
+                state.snapshot().release();
             }
         });
     }
@@ -173,7 +176,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             flusher.close();
             importer.close();
             reclaimer.close();
-            latestSnapshot.release();
+            latestState.snapshot().release();
             writeBatch.close();
             database.close();
         }
@@ -186,8 +189,20 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         }
     }
 
-    private void applyBatch(List<StoreOperation> operations) throws RocksDBException {
-        SharedSnapshot previous = latestSnapshot;
+    private State retainLatestState() {
+        State state = latestState;
+        while (!state.snapshot().tryRetain()) {
+            state = latestState;
+        }
+        return state;
+    }
+
+    private void writeUsage() throws RocksDBException {
+        applyBatch(List.of(), latestState.batchCount());
+    }
+
+    private void applyBatch(List<StoreOperation> operations, long batchCount) throws RocksDBException {
+        SharedSnapshot previous = latestState.snapshot();
         new BatchTranslator(
                         database,
                         previous.getReadOptions(),
@@ -199,7 +214,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                 .translateBatch(operations);
         database.writeBatch(writeBatch);
         writeBatch.clear();
-        latestSnapshot = captureLatestState();
+        latestState = new State(captureLatestState(), batchCount);
         previous.release();
         usage.forEachChange(reclaimer::recordUsage);
         usage.publishChanges(this::startMeasurement);
@@ -229,8 +244,9 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         writer.submitTask(() -> {
             ingestion.run();
             emptyIntervalTracker.clear();
+            sizeReader.getCache().clear();
             usage.recordImport(arcId, importedUsage);
-            applyBatch(List.of());
+            writeUsage();
         });
     }
 
@@ -266,7 +282,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         snapshot.release();
         writer.submitTask(() -> {
             usage.recordMeasurement(arcId, counter, total);
-            applyBatch(List.of());
+            writeUsage();
         });
     }
 

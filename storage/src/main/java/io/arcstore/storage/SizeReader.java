@@ -1,6 +1,7 @@
 package io.arcstore.storage;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -9,6 +10,9 @@ import java.util.concurrent.Executors;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
 
 /**
  * Reads the sizes of the values that a batch replaces. A large batch uses several threads, because each replaced value
@@ -16,10 +20,14 @@ import org.rocksdb.RocksDBException;
  */
 final class SizeReader implements AutoCloseable {
     private static final int MAX_THREAD_COUNT = 8;
-    private static final int MIN_KEYS_PER_THREAD = 32;
+    private static final int MIN_KEYS_PER_THREAD = 128;
+    /** One seek can show that a run of keys of one root is new, as appended ones are. It costs about this many lookups. */
+    private static final int MIN_KEYS_PER_SEEK = 16;
+
     private static final byte[] NO_BYTES = {};
 
     private final RocksDB rocks;
+    private final SizeCache cache;
 
     /** Most replicas never serve the blocks around a replaced document, so caching them costs more than it saves. */
     private final ReadOptions readOptions = new ReadOptions().setFillCache(false);
@@ -27,11 +35,17 @@ final class SizeReader implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("arcstore-store-lookup-", 0).daemon().factory());
 
-    SizeReader(RocksDB rocks) {
+    SizeReader(RocksDB rocks, SizeCache cache) {
         this.rocks = rocks;
+        this.cache = cache;
     }
 
-    /** Returns the length of the latest value of each key, or a negative number if it has none. */
+    /** Returns the cache that callers consult first. */
+    SizeCache getCache() {
+        return cache;
+    }
+
+    /** Returns the length of the latest value of each of the ascending keys, or a negative number if it has none. */
     int[] readValueLengths(List<byte[]> keys) {
         int[] lengths = new int[keys.size()];
         int threadCount = Math.min(keys.size() / MIN_KEYS_PER_THREAD, MAX_THREAD_COUNT);
@@ -59,10 +73,36 @@ final class SizeReader implements AutoCloseable {
         readOptions.close();
     }
 
+    /** Returns true if no key is stored from {@code firstKey} to {@code lastKey}, and false if one is or may be. */
+    private boolean isRangeEmpty(byte[] firstKey, byte[] lastKey) throws RocksDBException {
+        try (Slice end = new Slice(Arrays.copyOf(lastKey, lastKey.length + 1));
+                ReadOptions options = new ReadOptions(readOptions)
+                        .setIterateUpperBound(end)
+                        .setMaxSkippableInternalKeys(MIN_KEYS_PER_SEEK);
+                RocksIterator iterator = rocks.newIterator(options)) {
+            iterator.seek(firstKey);
+            iterator.status();
+            return !iterator.isValid();
+        } catch (RocksDBException exception) {
+            if (RocksDatabase.hasStatus(exception, Status.Code.Incomplete)) {
+                return false;
+            }
+            throw exception;
+        }
+    }
+
     private void readSlice(List<byte[]> keys, int start, int end, int[] lengths) {
         try {
-            for (int index = start; index < end; index++) {
-                lengths[index] = rocks.get(readOptions, keys.get(index), NO_BYTES);
+            for (int index = start; index < end; ) {
+                int runEnd = index + 1;
+                while (runEnd < end && RecordCodec.haveSameRootPrefix(keys.get(index), keys.get(runEnd))) {
+                    runEnd++;
+                }
+                boolean isNew =
+                        runEnd - index >= MIN_KEYS_PER_SEEK && isRangeEmpty(keys.get(index), keys.get(runEnd - 1));
+                for (; index < runEnd; index++) {
+                    lengths[index] = isNew ? RocksDB.NOT_FOUND : rocks.get(readOptions, keys.get(index), NO_BYTES);
+                }
             }
         } catch (RocksDBException exception) {
             throw RocksDatabase.translateException(exception);

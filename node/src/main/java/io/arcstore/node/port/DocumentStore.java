@@ -3,6 +3,8 @@ package io.arcstore.node.port;
 import io.arcstore.model.Usage;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The applied state of all arcs of a node: documents by lane and position, and metadata by key. Writes, snapshots and
@@ -10,6 +12,19 @@ import java.util.function.BiConsumer;
  * flushed. A failed write stops the node.
  */
 public interface DocumentStore extends StoreReader {
+    /** A read of a view that holds exactly the first {@code batchCount} batches written since the store was opened. */
+    interface VersionedRead<T> {
+        T run(StoreView view, long batchCount);
+    }
+
+    /** Like {@link #read}, for a task that needs to know which batches it sees. */
+    <T> void readVersioned(VersionedRead<T> task, Consumer<T> callback);
+
+    @Override
+    default <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
+        readVersioned((view, _) -> task.apply(view), callback);
+    }
+
     /** Passes each metadata key and value to {@code consumer}, in unsigned key order. It is called before any write. */
     void loadMetadata(BiConsumer<byte[], byte[]> consumer);
 

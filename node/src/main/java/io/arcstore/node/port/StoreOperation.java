@@ -9,14 +9,19 @@ import io.arcstore.model.Usage;
 /** One step of an atomic batch. A lane is a number from 0 to {@link Stripe#MAX_COUNT}. */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface StoreOperation {
+    /** An operation on documents. */
+    sealed interface DocumentChange extends StoreOperation {
+        int lane();
+    }
+
     /** Inserts or replaces a document, and updates the usage of {@code arcId} if that is tracked. */
-    record PutDocument(long arcId, int lane, StoredDocument document) implements StoreOperation {}
+    record PutDocument(long arcId, int lane, StoredDocument document) implements DocumentChange {}
 
     /** Deletes a document if it exists, and updates the usage of {@code arcId} if that is tracked. */
-    record DeleteDocument(long arcId, int lane, Position position) implements StoreOperation {}
+    record DeleteDocument(long arcId, int lane, Position position) implements DocumentChange {}
 
     /** Deletes any number of documents, and updates the usage of {@code arcId} if that is tracked. */
-    record DeleteInterval(long arcId, int lane, Interval interval) implements StoreOperation {}
+    record DeleteInterval(long arcId, int lane, Interval interval) implements DocumentChange {}
 
     /** Inserts or replaces a metadata value. */
     record PutMetadata(byte[] key, byte[] value) implements StoreOperation {}

@@ -5,7 +5,6 @@ import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.Membership;
-import io.arcstore.raft.Voter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Waits until the applied state of a replica includes every write to one root that was committed before the barrier was
  * created. Subclasses say what happens then.
  *
- * <p>An established leader needs its commit index of that moment, and a quorum whose terms are not higher afterwards. Any
+ * <p>An established leader needs the entries for the root that it has committed at that moment, and a quorum whose terms
+ * are not higher afterwards. Any
  * other voter needs the highest index that affects the root in the logs of a quorum, since every committed entry is in
  * one of them. It counts that quorum by its applied membership: a later membership is itself an affecting entry, after
  * which the barrier starts again.
@@ -25,12 +25,13 @@ public abstract class ReadBarrier {
     final long deadlineNanos;
     /** This node, then each node that was probed. */
     final List<String> nodes = new ArrayList<>(2);
-    /** The instances that have confirmed the current attempt. */
-    final List<Voter> confirmedVoters = new ArrayList<>(2);
-    /** The nodes that were probed in the current attempt and have not declined. */
-    final List<String> pendingNodes = new ArrayList<>(2);
-
-    final List<String> declinedNodes = new ArrayList<>(0);
+    // Bit sets of the seats of membership, for the current attempt.
+    /** The seats whose instances have confirmed. */
+    int confirmedSeats;
+    /** The occupied seats whose nodes were probed and have not answered. */
+    int pendingSeats;
+    /** The occupied seats of this node and of each node that was probed. */
+    int visitedSeats;
     /** Increases when an attempt ends, so that late answers to it are ignored. */
     int attempt;
 

@@ -37,6 +37,8 @@ public final class ReadConfirmer {
     private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
     private static final int MAX_PROBING_BARRIERS = 16_384;
+    private static final int BEST_WITNESS_SCORE = 3;
+    private static final long ANY_TOKEN = Voter.VACANT;
 
     private final NodeContext context;
     private final DeferredTask sweepTask;
@@ -145,33 +147,41 @@ public final class ReadConfirmer {
         if (raft.isEstablishedLeader()) {
             barrier.leaderTerm = raft.getTerm();
             barrier.membership = raft.getLog().getMembership();
-            barrier.requiredIndex = raft.getLog().getCommitIndex();
+            // A committed entry for another root may be waiting for the disk.
+            barrier.requiredIndex = barrier.replica.isApplied()
+                    ? 0
+                    : Math.min(raft.getLog().getCommitIndex(), findLastAffecting(barrier, machine));
         } else {
             context.counters().increment(Counter.LEADERLESS_READS);
             barrier.leaderTerm = 0;
             barrier.membership = machine.getMembership();
             barrier.changeCount = machine.getChangeCount();
-            barrier.requiredIndex = raft.getLog()
-                    .findLastAffecting(barrier.rootHash, machine.getAppliedIndex(), Witness.MAX_SCANNED_ENTRIES);
+            barrier.requiredIndex = findLastAffecting(barrier, machine);
         }
-        barrier.pendingNodes.clear();
-        barrier.declinedNodes.clear();
-        barrier.confirmedVoters.clear();
-        barrier.confirmedVoters.add(raft.getSelf());
+        barrier.pendingSeats = 0;
+        barrier.visitedSeats = findSeats(barrier, context.nodeId(), ANY_TOKEN);
+        barrier.confirmedSeats =
+                findSeats(barrier, context.nodeId(), raft.getSelf().token());
         probingCount++;
         advance(barrier);
+    }
+
+    private static long findLastAffecting(ReadBarrier barrier, ArcStateMachine machine) {
+        return barrier.replica
+                .getRaft()
+                .getLog()
+                .findLastAffecting(barrier.rootHash, machine.getAppliedIndex(), Witness.MAX_SCANNED_ENTRIES);
     }
 
     /** Ends the probing if a quorum has confirmed; else probes as many more witnesses as a quorum needs. */
     private void advance(ReadBarrier barrier) {
         Membership membership = Objects.requireNonNull(barrier.membership);
-        if (membership.hasQuorum(barrier.confirmedVoters::contains)) {
+        if (membership.hasQuorum(barrier.confirmedSeats)) {
             endAttempt(barrier);
             awaitEntries(barrier);
             return;
         }
-        while (!membership.hasQuorum(
-                seat -> barrier.confirmedVoters.contains(seat) || barrier.pendingNodes.contains(seat.nodeId()))) {
+        while (!membership.hasQuorum(barrier.confirmedSeats | barrier.pendingSeats)) {
             if (!probeBestWitness(barrier, membership)) {
                 endAttempt(barrier);
                 barrier.replica.await(() -> false, context.getNanos() + SWEEP_NANOS, () -> startAttempt(barrier));
@@ -184,12 +194,10 @@ public final class ReadConfirmer {
     private boolean probeBestWitness(ReadBarrier barrier, Membership membership) {
         String bestId = null;
         int bestScore = -1;
-        int voterCount = membership.voters().size();
-        for (int index = 0; index < voterCount + membership.outgoing().size(); index++) {
-            Voter seat = index < voterCount
-                    ? membership.voters().get(index)
-                    : membership.outgoing().get(index - voterCount);
-            int score = getWitnessScore(barrier, seat);
+        for (int index = 0; index < membership.getSeatCount() && bestScore < BEST_WITNESS_SCORE; index++) {
+            Voter seat = membership.getSeat(index);
+            int score =
+                    seat.isVacant() || (barrier.visitedSeats & 1 << index) != 0 ? -1 : getWitnessScore(seat.nodeId());
             if (score > bestScore) {
                 bestId = seat.nodeId();
                 bestScore = score;
@@ -203,7 +211,9 @@ public final class ReadConfirmer {
         Round round = openRounds.computeIfAbsent(bestId, Round::new);
         round.probes.add(new Probe(barrier, barrier.attempt));
         round.queries.add(new ProbeQuery(barrier.replica.getArcId(), barrier.rootHash, appliedIndex));
-        barrier.pendingNodes.add(bestId);
+        int seats = findSeats(barrier, bestId, ANY_TOKEN);
+        barrier.pendingSeats |= seats;
+        barrier.visitedSeats |= seats;
         if (!barrier.nodes.contains(bestId)) {
             barrier.nodes.add(bestId);
         }
@@ -211,22 +221,30 @@ public final class ReadConfirmer {
         return true;
     }
 
-    /** Prefers a responsive witness, then one that gets a frame anyway. A seat that cannot be probed scores -1. */
-    private int getWitnessScore(ReadBarrier barrier, Voter seat) {
-        String nodeId = seat.nodeId();
-        if (seat.isVacant()
-                || nodeId.equals(context.nodeId())
-                || barrier.pendingNodes.contains(nodeId)
-                || barrier.declinedNodes.contains(nodeId)) {
-            return -1;
+    /** Returns the bit set of the occupied seats of a node that have {@code token}. */
+    private static int findSeats(ReadBarrier barrier, String nodeId, long token) {
+        Membership membership = Objects.requireNonNull(barrier.membership);
+        int seats = 0;
+        for (int index = 0; index < membership.getSeatCount(); index++) {
+            Voter seat = membership.getSeat(index);
+            if (!seat.isVacant()
+                    && (token == ANY_TOKEN || seat.token() == token)
+                    && seat.nodeId().equals(nodeId)) {
+                seats |= 1 << index;
+            }
         }
+        return seats;
+    }
+
+    /** Prefers a responsive witness, then one that gets a frame anyway. */
+    private int getWitnessScore(String nodeId) {
         if (!context.peers().getState(nodeId).isReachable()) {
             return 0;
         }
         if (overdueRounds.containsKey(nodeId)) {
             return 1;
         }
-        return openRounds.containsKey(nodeId) || context.outbox().hasMessagesFor(nodeId) ? 3 : 2;
+        return openRounds.containsKey(nodeId) || context.outbox().hasMessagesFor(nodeId) ? BEST_WITNESS_SCORE : 2;
     }
 
     private void onAnswer(ReadBarrier barrier, String witnessId, ProbeAnswer answer) {
@@ -238,9 +256,9 @@ public final class ReadConfirmer {
             startAttempt(barrier);
             return;
         }
-        Voter witness = new Voter(witnessId, answer.token());
-        if (!witness.isVacant() && Objects.requireNonNull(barrier.membership).hasVoter(witness)) {
-            barrier.confirmedVoters.add(witness);
+        int seats = answer.token() == Voter.VACANT ? 0 : findSeats(barrier, witnessId, answer.token());
+        if (seats != 0) {
+            barrier.confirmedSeats |= seats;
             barrier.requiredIndex = Math.max(barrier.requiredIndex, answer.requiredIndex());
             if (answer.commitIndex() > raft.getLog().getCommitIndex() && answer.commitTerm() != RaftLog.UNKNOWN_TERM) {
                 raft.observeCommit(answer.commitIndex(), answer.commitTerm());
@@ -251,8 +269,7 @@ public final class ReadConfirmer {
     }
 
     private void onWitnessDone(ReadBarrier barrier, String witnessId) {
-        barrier.pendingNodes.remove(witnessId);
-        barrier.declinedNodes.add(witnessId);
+        barrier.pendingSeats &= ~findSeats(barrier, witnessId, ANY_TOKEN);
         advance(barrier);
     }
 

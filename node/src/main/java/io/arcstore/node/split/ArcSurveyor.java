@@ -63,6 +63,7 @@ public final class ArcSurveyor {
         Interval children = arc.extent().interval().intersect(Interval.ofDescendants(collection));
         context.store()
                 .<Response>readRoots(
+                        arc.extent().getLane(),
                         new long[] {collection.getRootHash()},
                         view -> {
                             try (DocumentCursor cursor =

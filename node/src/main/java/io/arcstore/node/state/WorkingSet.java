@@ -74,6 +74,19 @@ public final class WorkingSet {
         }
     }
 
+    boolean isEmpty() {
+        return documents.isEmpty();
+    }
+
+    /** Returns the size of the documents that are loaded. */
+    long getJsonBytes() {
+        long byteCount = 0;
+        for (Document document : documents.values()) {
+            byteCount += document.json() == null ? 0 : document.json().length;
+        }
+        return byteCount;
+    }
+
     /** Asks for the highest position in a non-empty interval inside one root. */
     void requireLastPosition(Interval interval) {
         lastPositionQuery = interval;
@@ -98,7 +111,8 @@ public final class WorkingSet {
         Stream<Position> positions =
                 lastPositionQuery == null ? documents.keySet().stream() : Stream.of(lastPositionQuery.start());
         store.readRoots(
-                positions.mapToLong(Position::getRootHash).toArray(),
+                keyspace.lane(),
+                positions.mapToLong(Position::getRootHash).distinct().toArray(),
                 view -> load(view, keyspace.lane()),
                 loaded -> onLoaded.run());
     }

@@ -21,6 +21,7 @@ import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.protocol.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -36,7 +37,9 @@ import org.jspecify.annotations.Nullable;
  * {@link DocumentStore} later, in a batch, and no call blocks.
  *
  * <p>A batch is cut only between log entries and ends with the state of each arc that it changed, so a crash leaves every
- * arc at some applied index. A read that misses the cache waits for the batch that last changed its root.
+ * arc at some applied index. A read that misses the cache sees the unwritten changes of its root through an
+ * {@link OverlayView}, so it waits for no write. Under load batches are large, because the store then inserts nearby keys
+ * together and writes the state of each arc less often.
  */
 public final class BufferedStore {
     /** Scans stop after this many bytes, so that the reply stays within its limit with one more document. */
@@ -46,8 +49,14 @@ public final class BufferedStore {
     /** Longer than the write stalls of a healthy store under load, which must not move leaderships. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final long BATCH_BYTES = 1 << 20;
-    private static final int ROOT_BUCKET_COUNT = 1 << 15;
+    private static final long MAX_BATCH_BYTES = 16 << 20;
+    private static final long MIN_UNWRITTEN_LIMIT_BYTES = 4 << 20;
+    /** A batch that has grown by this many operations during one delay gets another delay. */
+    private static final int BUSY_OPERATION_COUNT = 16;
+
+    private static final int MAX_DELAYS_PER_BATCH = 20;
+    /** A read that needs more unwritten changes of one root than this has them written, which helps the next read. */
+    private static final int MAX_OVERLAY_CHANGES = 128;
 
     private final DocumentStore store;
     private final Scheduler scheduler;
@@ -55,8 +64,6 @@ public final class BufferedStore {
     private final long maxUnwrittenBytes;
     private final DeferredTask submitTask;
     private final ComputeQueue computeQueue;
-    /** For each bucket of root hashes, the number of the batch that last changed one of its roots. */
-    private final long[] lastBatchNumbers = new long[ROOT_BUCKET_COUNT];
 
     private final Deque<Batch> unwrittenBatches = new ArrayDeque<>();
     private Batch openBatch = new Batch(1);
@@ -69,10 +76,22 @@ public final class BufferedStore {
         final List<StoreOperation> operations = new ArrayList<>();
         final List<Runnable> beforeSubmit = new ArrayList<>();
         final List<Runnable> afterWrite = new ArrayList<>();
+        final Long2ObjectOpenHashMap<RootChanges> changesByRootHash = new Long2ObjectOpenHashMap<>();
         long byteCount;
+        int delayCount;
+        int operationCountAtLastDelay;
 
         Batch(long number) {
             this.number = number;
+        }
+
+        void collectChanges(long[] rootHashes, List<RootChanges> target) {
+            for (long rootHash : rootHashes) {
+                RootChanges changes = changesByRootHash.get(rootHash);
+                if (changes != null) {
+                    target.add(changes);
+                }
+            }
         }
     }
 
@@ -83,8 +102,8 @@ public final class BufferedStore {
         this.computeQueue = new ComputeQueue(store);
         this.scheduler = scheduler;
         this.cache = new RootCache(options.cacheBytes());
-        this.maxUnwrittenBytes = Math.max(4 * BATCH_BYTES, options.retainedLogBytes() / 4);
-        this.submitTask = new DeferredTask(scheduler, BATCH_DELAY_NANOS, this::submit);
+        this.maxUnwrittenBytes = Math.max(MIN_UNWRITTEN_LIMIT_BYTES, options.retainedLogBytes() / 4);
+        this.submitTask = new DeferredTask(scheduler, BATCH_DELAY_NANOS, this::submitUnlessBusy);
     }
 
     /** Returns a keyspace that shares no cache entry with an earlier one. */
@@ -137,7 +156,7 @@ public final class BufferedStore {
 
     /** Submits the open batch if it is large. The caller is between two log entries. */
     public void submitIfFull() {
-        if (openBatch.byteCount >= BATCH_BYTES) {
+        if (openBatch.byteCount >= Math.min(MAX_BATCH_BYTES, maxUnwrittenBytes / 4)) {
             submit();
         }
     }
@@ -153,7 +172,12 @@ public final class BufferedStore {
 
     /** Runs {@code task} once every change so far has been written, which may be at once. */
     public void runAfterWrites(Runnable task) {
-        runAfterBatch(openBatch.number, task);
+        submit();
+        if (unwrittenBatches.isEmpty()) {
+            task.run();
+        } else {
+            unwrittenBatches.getLast().afterWrite.add(task);
+        }
     }
 
     public void flush(Runnable onDurable) {
@@ -189,6 +213,7 @@ public final class BufferedStore {
     public void scanRoot(Keyspace keyspace, long rootHash, List<Scan> scans, Consumer<List<ScanResult>> callback) {
         Consumer<List<KnownInterval>> cacheFiller = cache.startFill(keyspace, rootHash);
         readRoots(
+                keyspace.lane(),
                 new long[] {rootHash},
                 view -> {
                     List<KnownInterval> knownIntervals = new ArrayList<>();
@@ -202,13 +227,20 @@ public final class BufferedStore {
                 });
     }
 
-    /** Runs {@code task} on a view that has every change so far to the given roots, and perhaps later changes. */
-    public <T> void readRoots(long[] rootHashes, Function<StoreView, T> task, Consumer<T> callback) {
-        long batchNumber = 0;
-        for (long rootHash : rootHashes) {
-            batchNumber = Math.max(batchNumber, lastBatchNumbers[getBucket(rootHash)]);
+    /**
+     * Runs {@code task} on a view of {@code lane} that has every change so far to the roots with the distinct
+     * {@code rootHashes}, and perhaps later changes.
+     */
+    public <T> void readRoots(int lane, long[] rootHashes, Function<StoreView, T> task, Consumer<T> callback) {
+        List<RootChanges> changes = new ArrayList<>(0);
+        openBatch.collectChanges(rootHashes, changes);
+        boolean isOverlayLarge = changes.stream().anyMatch(root -> root.count() > MAX_OVERLAY_CHANGES);
+        unwrittenBatches.reversed().forEach(batch -> batch.collectChanges(rootHashes, changes));
+        store.readVersioned(
+                (view, batchCount) -> task.apply(OverlayView.create(view, batchCount, lane, changes)), callback);
+        if (isOverlayLarge) {
+            submit();
         }
-        runAfterBatch(batchNumber, () -> store.read(task, callback));
     }
 
     /** Runs {@code task} at low priority on a view of exactly the changes so far. */
@@ -223,24 +255,22 @@ public final class BufferedStore {
         computeQueue.submitTask(task, callback);
     }
 
-    private void change(Keyspace keyspace, Position position, StoreOperation operation, long byteCount) {
+    private void change(Keyspace keyspace, Position position, StoreOperation.DocumentChange operation, long byteCount) {
         long rootHash = position.getRootHash();
-        lastBatchNumbers[getBucket(rootHash)] = openBatch.number;
+        openBatch.changesByRootHash.put(
+                rootHash, RootChanges.append(openBatch.changesByRootHash.get(rootHash), openBatch.number, operation));
         cache.apply(keyspace, rootHash, operation);
         add(operation, byteCount);
     }
 
-    private void runAfterBatch(long batchNumber, Runnable task) {
-        if (batchNumber == openBatch.number) {
+    private void submitUnlessBusy() {
+        int addedCount = openBatch.operations.size() - openBatch.operationCountAtLastDelay;
+        if (addedCount >= BUSY_OPERATION_COUNT && ++openBatch.delayCount < MAX_DELAYS_PER_BATCH) {
+            openBatch.operationCountAtLastDelay = openBatch.operations.size();
+            submitTask.request();
+        } else {
             submit();
         }
-        for (Batch batch : unwrittenBatches.reversed()) {
-            if (batch.number <= batchNumber) {
-                batch.afterWrite.add(task);
-                return;
-            }
-        }
-        task.run();
     }
 
     private void submit() {
@@ -261,9 +291,5 @@ public final class BufferedStore {
             unwrittenBytes -= batch.byteCount;
             batch.afterWrite.forEach(Runnable::run);
         });
-    }
-
-    private static int getBucket(long rootHash) {
-        return (int) rootHash & (ROOT_BUCKET_COUNT - 1);
     }
 }

@@ -18,8 +18,10 @@ final class CachedRoot {
     private static final int ROOT_OVERHEAD_BYTES = 120;
     private static final int CHANGE_OVERHEAD_BYTES = 128;
 
-    /** A root that gets more changes than this between two reads is dropped. */
+    /** More changes than this are merged without waiting for a read. */
     private static final int MAX_QUEUED_CHANGES = 64;
+    /** A root that gets more changes than this between two reads is dropped, and so is a store read that misses as many. */
+    private static final int MAX_UNREAD_CHANGES = 1024;
 
     /** A root is dropped when writes have made it this much larger than twice what reads asked for. */
     private static final int GROWTH_ALLOWANCE_BYTES = 16 << 10;
@@ -30,8 +32,9 @@ final class CachedRoot {
     /** The array of a {@link PackedRoot}, held directly to save a cache miss. */
     private byte[] packedBytes = PackedRoot.EMPTY.bytes();
 
-    private @Nullable List<StoreOperation> queuedChanges;
+    private @Nullable List<StoreOperation.DocumentChange> queuedChanges;
     private int queuedBytes;
+    private int unreadChangeCount;
     private int maxPackedBytes;
 
     /** For each store read in progress, the changes since it was requested. */
@@ -39,7 +42,11 @@ final class CachedRoot {
 
     /** A store read that will see every change so far, and perhaps later ones. */
     static final class Fill {
-        private final List<StoreOperation> laterChanges = new ArrayList<>(0);
+        private final List<StoreOperation.DocumentChange> laterChanges = new ArrayList<>(0);
+
+        private boolean isAbandoned() {
+            return laterChanges.size() > MAX_UNREAD_CHANGES;
+        }
     }
 
     CachedRoot(long key) {
@@ -53,8 +60,12 @@ final class CachedRoot {
     /** Returns the results of {@code scans}, or null if they depend on positions outside the cached intervals. */
     @Nullable
     List<ScanResult> runScans(List<Scan> scans) {
+        unreadChangeCount = 0;
         if (queuedChanges != null) {
+            new PackedRoot(packedBytes).prefetch();
             finishEdit(startEdit());
+        } else if (scans.size() > 1) {
+            new PackedRoot(packedBytes).prefetch();
         }
         if ((long) scans.size() * packedBytes.length > BufferedStore.MAX_SCAN_BYTES) {
             return null;
@@ -71,8 +82,12 @@ final class CachedRoot {
         return results;
     }
 
-    void applyChange(StoreOperation change) {
-        pendingFills.forEach(fill -> fill.laterChanges.add(change));
+    void applyChange(StoreOperation.DocumentChange change) {
+        for (Fill fill : pendingFills) {
+            if (!fill.isAbandoned()) {
+                fill.laterChanges.add(change);
+            }
+        }
         if (maxPackedBytes == 0) {
             return;
         }
@@ -81,14 +96,19 @@ final class CachedRoot {
                 return;
             }
             queuedBytes += put.document().getByteCount();
+        } else if (change instanceof StoreOperation.DeleteDocument delete
+                && !new PackedRoot(packedBytes).coversPosition(delete.position())) {
+            return;
         }
         if (queuedChanges == null) {
             queuedChanges = new ArrayList<>(2);
         }
         queuedChanges.add(change);
         queuedBytes += CHANGE_OVERHEAD_BYTES;
-        if (queuedChanges.size() > MAX_QUEUED_CHANGES || queuedBytes > MAX_ROOT_BYTES) {
+        if (++unreadChangeCount > MAX_UNREAD_CHANGES || queuedBytes > MAX_ROOT_BYTES) {
             clear();
+        } else if (queuedChanges.size() > MAX_QUEUED_CHANGES) {
+            finishEdit(startEdit());
         }
     }
 
@@ -113,7 +133,7 @@ final class CachedRoot {
                 knownBytes += document.getByteCount();
             }
         }
-        if (knownBytes <= MAX_ROOT_BYTES && fill.laterChanges.size() <= 4 * MAX_QUEUED_CHANGES) {
+        if (knownBytes <= MAX_ROOT_BYTES && !fill.isAbandoned()) {
             RootEditor editor = startEdit();
             knownIntervals.forEach(editor::addInterval);
             fill.laterChanges.forEach(editor::applyChange);

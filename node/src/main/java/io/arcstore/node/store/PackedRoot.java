@@ -29,6 +29,12 @@ record PackedRoot(byte[] bytes) {
     private static final VarHandle OFFSET = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
     private static final Codec<StoredDocument> CODEC = Codec.of(StoredDocument.class);
 
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int MAX_PREFETCH_BYTES = 20 << 10;
+    /** Only its side effect matters: the compiler would remove loads whose values are unused. */
+    @SuppressWarnings("UnusedVariable")
+    private static int prefetchSink;
+
     static final PackedRoot EMPTY = pack(List.of(), List.of());
 
     /** {@code encoding} may be a view of a packed root. */
@@ -93,6 +99,15 @@ record PackedRoot(byte[] bytes) {
                     ByteBuffer.wrap(bytes, start, getOffset(field + count + 1) - start)));
         }
         return documents;
+    }
+
+    /** Loads the array into the processor's cache. These loads overlap, whereas those of a search or a copy wait in turn. */
+    void prefetch() {
+        int sum = 0;
+        for (int offset = 0; offset < Math.min(bytes.length, MAX_PREFETCH_BYTES); offset += CACHE_LINE_BYTES) {
+            sum += bytes[offset];
+        }
+        prefetchSink = sum;
     }
 
     boolean coversPosition(Position position) {
@@ -169,8 +184,7 @@ record PackedRoot(byte[] bytes) {
     }
 
     private int compareField(int field, Position position) {
-        return Arrays.compareUnsigned(
-                bytes, getOffset(field), getOffset(field + 1), position.bytes(), 0, position.bytes().length);
+        return -Integer.signum(position.compareTo(bytes, getOffset(field), getOffset(field + 1)));
     }
 
     private Position getPosition(int field) {

@@ -36,7 +36,7 @@ final class RootCache {
         return results;
     }
 
-    void apply(Keyspace keyspace, long rootHash, StoreOperation change) {
+    void apply(Keyspace keyspace, long rootHash, StoreOperation.DocumentChange change) {
         CachedRoot root = roots.get(getKey(keyspace, rootHash));
         if (root != null) {
             int previousBytes = root.getByteCount();

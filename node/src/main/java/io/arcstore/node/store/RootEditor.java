@@ -45,14 +45,13 @@ final class RootEditor {
         intervals.add(merged);
     }
 
-    void applyChange(StoreOperation change) {
+    void applyChange(StoreOperation.DocumentChange change) {
         switch (change) {
             case StoreOperation.PutDocument put -> putDocument(put.document());
             case StoreOperation.DeleteDocument delete ->
                 selectDocuments(Interval.ofDocument(delete.position())).clear();
             case StoreOperation.DeleteInterval delete ->
                 selectDocuments(delete.interval()).clear();
-            default -> throw new IllegalArgumentException("expected a change of documents, but got " + change);
         }
     }
 

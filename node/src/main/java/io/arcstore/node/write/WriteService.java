@@ -13,6 +13,7 @@ import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.node.state.WriteResolver;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -111,9 +112,11 @@ public final class WriteService {
             } else if (write.isCrossArc()) {
                 groups.addCandidate(replica, this);
             } else {
+                Request.Write resolved = WriteResolver.resolveWrite(
+                        write, machine, replica.getRaft().getLog(), context.store());
                 replica.propose(
                         write.root().getRootHash(),
-                        new Command.ApplyWrite(context.scheduler().getWallClockMillis(), write),
+                        new Command.ApplyWrite(context.scheduler().getWallClockMillis(), resolved),
                         this::onOutcome);
             }
         }

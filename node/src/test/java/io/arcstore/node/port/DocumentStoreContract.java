@@ -92,6 +92,37 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
     }
 
     @Test
+    void readKnowsHowManyBatchesItsViewHolds() {
+        List<Long> mismatches = new ArrayList<>();
+        for (int batchNumber = 1; batchNumber <= 200; batchNumber++) {
+            store.write(List.of(createPut(1, 1, batchNumber)), () -> {});
+            store.readVersioned(
+                    (view, batchCount) -> {
+                        StoredDocument document = view.findDocument(0, encodeChild(1, 1));
+                        return batchCount - (document == null ? 0 : document.version());
+                    },
+                    mismatches::add);
+        }
+        runUntil(() -> mismatches.size() == 200);
+        assertThat(mismatches).containsOnly(0L);
+    }
+
+    @Test
+    void replacingAnImportedDocumentKeepsTheUsageExact() {
+        writeBatch(List.of(
+                new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO),
+                new StoreOperation.DeleteDocument(ARC_ID, 0, encodeChild(1, 1))));
+        DocumentImport imported = store.startImport(ARC_ID, 0);
+        awaitCallback(callback -> imported.append(List.of(createPut(1, 1, 1).document()), true, callback));
+        imported.commit();
+        writeBatch(List.of(createPut(1, 1, 2)));
+        assertThat(awaitExactUsage(ARC_ID))
+                .isEqualTo(sumUsage(List.of(createPut(1, 1, 2).document())));
+        Long batchCount = awaitResult(callback -> store.readVersioned((_, count) -> count, callback));
+        assertThat(batchCount).isEqualTo(2);
+    }
+
+    @Test
     void metadataIsLoadedInUnsignedKeyOrder() {
         writeBatch(List.of(
                 new PutMetadata(new byte[] {-1}, new byte[] {1}),

@@ -39,15 +39,7 @@ class RootCacheTest {
             List<Runnable> pendingFills = new ArrayList<>();
             for (int step = 0; step < 100; step++) {
                 Position position = choosePosition(random);
-                Scan scan = new Scan(
-                        random.nextInt(4) == 0
-                                ? Interval.ofDocument(position)
-                                : new Interval(
-                                        position,
-                                        random.nextBoolean() ? ORDERS.getSubtreeEnd() : choosePosition(random)),
-                        random.nextBoolean(),
-                        random.nextInt(6),
-                        random.nextBoolean() ? 4 : 32);
+                Scan scan = chooseScan(random, position);
                 switch (random.nextInt(8)) {
                     case 0 ->
                         applyDeletion(Interval.ofDocument(position), new StoreOperation.DeleteDocument(1, 0, position));
@@ -121,16 +113,27 @@ class RootCacheTest {
         cache.apply(KEYSPACE, ROOT_HASH, new StoreOperation.PutDocument(1, 0, document));
     }
 
-    private void applyDeletion(Interval interval, StoreOperation deletion) {
+    private void applyDeletion(Interval interval, StoreOperation.DocumentChange deletion) {
         stored.subMap(interval.start(), interval.end()).clear();
         cache.apply(KEYSPACE, ROOT_HASH, deletion);
     }
 
-    private static Position choosePosition(Random random) {
+    static Scan chooseScan(Random random, Position position) {
+        return new Scan(
+                random.nextInt(4) == 0
+                        ? Interval.ofDocument(position)
+                        : new Interval(
+                                position, random.nextBoolean() ? ORDERS.getSubtreeEnd() : choosePosition(random)),
+                random.nextBoolean(),
+                random.nextInt(6),
+                random.nextBoolean() ? 4 : 32);
+    }
+
+    static Position choosePosition(Random random) {
         return encodePath("/" + random.nextInt(15) + (random.nextInt(4) == 0 ? "/items" : ""));
     }
 
-    private static Position encodePath(String suffix) {
+    static Position encodePath(String suffix) {
         return PositionCodec.encode(Coordinate.parse("users/1/orders" + suffix), RootDepths.DEFAULT);
     }
 }

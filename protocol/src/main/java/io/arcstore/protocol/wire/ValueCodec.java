@@ -131,8 +131,8 @@ interface ValueCodec {
                 encoded.writeElements(output);
                 return;
             }
-            for (Object item : list) {
-                element.write(item, output);
+            for (int index = 0, size = list.size(); index < size; index++) {
+                element.write(list.get(index), output);
             }
         }
 
@@ -140,14 +140,19 @@ interface ValueCodec {
         public Object read(WireInput input) {
             int count = Primitives.readLength(input);
             if (count == 0) {
-                return Collections.emptyList();
+                return List.of();
             }
             input.countElements(count);
+            boolean allowsNull = element instanceof NullableCodec;
+            if (count == 1 && !allowsNull) {
+                return List.of(Objects.requireNonNull(element.read(input)));
+            }
             List<@Nullable Object> list = new ArrayList<>(Math.min(count, MAX_INITIAL_CAPACITY));
             for (int index = 0; index < count; index++) {
                 list.add(element.read(input));
             }
-            return Collections.unmodifiableList(list);
+            // A wrapper costs two virtual calls for each access.
+            return allowsNull ? Collections.unmodifiableList(list) : List.of(list.toArray());
         }
 
         @Override

@@ -111,12 +111,16 @@ public final class SimulatedDocumentStore implements DocumentStore {
     }
 
     @Override
-    public <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
+    public <T> void readVersioned(VersionedRead<T> task, Consumer<T> callback) {
         int oldestIndex = visibleIndex;
         runRead(
-                () -> versions.get(disk.random.drawBoundaryBiased(oldestIndex, versions.size() - 1))
-                        .documents(),
-                task,
+                () -> {
+                    int index = disk.random.drawBoundaryBiased(oldestIndex, versions.size() - 1);
+                    long importCount = importIndexes.stream()
+                            .filter(importIndex -> importIndex <= index)
+                            .count();
+                    return task.run(versions.get(index).documents(), index - importCount);
+                },
                 callback);
     }
 
@@ -175,9 +179,9 @@ public final class SimulatedDocumentStore implements DocumentStore {
                 () -> trackedArcs.replace(track.arcId(), estimated, new TrackedArc(track, Usage.ZERO, true)));
     }
 
-    private <T> void runRead(Supplier<StoreView> view, Function<StoreView, T> task, Consumer<T> callback) {
+    private <T> void runRead(Supplier<T> task, Consumer<T> callback) {
         disk.loop.post(disk.drawLatency() / 2, () -> {
-            T result = task.apply(view.get());
+            T result = task.get();
             disk.loop.post(disk.drawLatency() / 2, () -> callback.accept(result));
         });
     }
@@ -194,7 +198,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
         @Override
         public <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
             checkOpen();
-            runRead(() -> documents, task, callback);
+            runRead(() -> task.apply(documents), callback);
         }
 
         @Override
