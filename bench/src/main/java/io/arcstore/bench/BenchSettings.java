@@ -6,6 +6,7 @@ import io.arcstore.bench.workload.Shard;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -44,6 +45,9 @@ public final class BenchSettings {
     @Option(names = "--seed", paramLabel = "S", description = "Determines the documents and the request schedule.")
     long seed = 1;
 
+    @Option(names = "--schedule-seed", paramLabel = "S", description = "Replaces --seed for the request schedule.")
+    private @Nullable Long scheduleSeed;
+
     @Option(names = "--mix", paramLabel = "MIX", description = "marketplace, read-only or write-only.")
     private String mix = "marketplace";
 
@@ -71,6 +75,18 @@ public final class BenchSettings {
 
     @Option(names = "--shard", paramLabel = "I/N", description = "Use only the roots whose index modulo N is I.")
     private String shard = "0/1";
+
+    @Option(
+            names = "--interleaved-load",
+            description = "Load each order by itself, among the orders of all other roots.")
+    boolean interleavesLoad;
+
+    @Option(
+            names = "--disk-statistics",
+            paramLabel = "FILE",
+            description = "Report the reads in a Linux block device's statistics, such as /sys/block/sda/stat.")
+    @Nullable
+    Path diskStatisticsFile;
 
     @Option(names = "--skip-load", description = "Use the data that an earlier run with this seed loaded.")
     boolean skipsLoad;
@@ -108,6 +124,7 @@ public final class BenchSettings {
         getMix();
         getDataset();
         getVerification();
+        var _ = sampleDiskReads();
     }
 
     /** Returns the settings of another trial on the same data, without a warm-up. */
@@ -125,6 +142,14 @@ public final class BenchSettings {
     Dataset getDataset() {
         boolean hasRandomOrderIds = parseChoice("--order-ids", orderIds, OrderIds.class) == OrderIds.RANDOM;
         return new Dataset(seed, shopperCount, topSellerOrderCount, hasRandomOrderIds, hasSmallDocuments);
+    }
+
+    long getScheduleSeed() {
+        return scheduleSeed == null ? seed : scheduleSeed;
+    }
+
+    Optional<DiskReads> sampleDiskReads() {
+        return Optional.ofNullable(diskStatisticsFile).map(DiskReads::readFrom);
     }
 
     Mix getMix() {

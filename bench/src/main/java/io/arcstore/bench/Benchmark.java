@@ -31,7 +31,7 @@ public final class Benchmark {
         this.settings = settings;
         this.progress = new PrintWriter(progress, true);
         this.runner = new BulkRunner(this.progress);
-        this.random = new SplittableRandom(settings.seed);
+        this.random = new SplittableRandom(settings.getScheduleSeed());
         this.marketplace = Marketplace.create(driver, settings, this.progress);
     }
 
@@ -50,6 +50,8 @@ public final class Benchmark {
         var loader = new Loader(marketplace, settings.getShard(), runner);
         if (settings.skipsLoad) {
             loader.requireLoadedDataset();
+        } else if (settings.interleavesLoad) {
+            loader.loadDatasetInterleaved();
         } else {
             loader.loadDataset();
         }

@@ -26,7 +26,12 @@ record BulkRunner(PrintWriter progress) {
      */
     <T> long runAll(String phase, Iterator<T> items, Function<T, CompletableFuture<?>> task)
             throws InterruptedException {
-        var permits = new Semaphore(MAX_IN_FLIGHT_COUNT);
+        return runAll(phase, items, MAX_IN_FLIGHT_COUNT, task);
+    }
+
+    <T> long runAll(String phase, Iterator<T> items, int maxInFlightCount, Function<T, CompletableFuture<?>> task)
+            throws InterruptedException {
+        var permits = new Semaphore(maxInFlightCount);
         var firstFailure = new AtomicReference<@Nullable Throwable>();
         long startNanos = System.nanoTime();
         long printedNanos = startNanos;
@@ -42,7 +47,7 @@ record BulkRunner(PrintWriter progress) {
                 progress.printf("%s: %,d%n", phase, itemCount);
             }
         }
-        permits.acquire(MAX_IN_FLIGHT_COUNT);
+        permits.acquire(maxInFlightCount);
         Throwable failure = firstFailure.get();
         if (failure != null) {
             throw new BenchException(phase + " failed: " + Problems.unwrap(failure));

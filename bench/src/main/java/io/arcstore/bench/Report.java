@@ -50,7 +50,9 @@ public record Report(
             @Nullable Double pagesPerServerCpuSecond,
             @Nullable Double writesPerServerCpuSecond,
             @Nullable Double serverCpuCores,
-            double clientCpuCores) {}
+            double clientCpuCores,
+            @Nullable Double diskReadsPerPage,
+            @Nullable Double diskReadBytesPerPage) {}
 
     /** One trial of a rate search. */
     public record SearchStep(
@@ -73,11 +75,13 @@ public record Report(
             double writeP99Ms,
             double sendDelayP99Ms,
             long errorCount,
+            @Nullable Long electionCount,
             @JsonUnwrapped Locality locality,
             Map<String, Latency> operations,
             List<Window> windows) {
 
-        static Measurement summarize(int rate, long startEpochMs, Usage usage, Recorder recorder) {
+        static Measurement summarize(
+                int rate, long startEpochMs, Usage usage, @Nullable Long electionCount, Recorder recorder) {
             Map<String, Latency> operations = recorder.summarizeOperations();
             List<Window> windows = recorder.summarizeWindows();
             return new Measurement(
@@ -91,6 +95,7 @@ public record Report(
                     recorder.writes.summarize().p99Ms,
                     recorder.sendDelays.summarize().p99Ms,
                     operations.values().stream().mapToLong(Latency::errorCount).sum(),
+                    electionCount,
                     recorder.summarizeLocality(),
                     operations,
                     windows);

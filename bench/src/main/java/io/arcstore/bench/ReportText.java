@@ -67,6 +67,9 @@ final class ReportText {
         text.format(
                 "Load generator: %.2f cores; p99 send delay %.2f ms%n",
                 usage.clientCpuCores(), measurement.sendDelayP99Ms());
+        if (measurement.electionCount() != null) {
+            text.format("Elections:      %,d%n", measurement.electionCount());
+        }
         text.format("Errors:         %,d%n", measurement.errorCount());
         text.format(
                 "Wrong answers:  %,d; %,d roots read back%n", report.wrongAnswerCount(), report.verifiedRootCount());

@@ -13,12 +13,14 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A warm-up and a measurement at one rate, in open loop: requests are sent at their scheduled times whatever the
@@ -35,6 +37,9 @@ final class Trial {
     private static final int COMPLETION_TIMEOUT_SECONDS = 30;
 
     private static final int SAMPLE_INTERVAL_SECONDS = 5;
+
+    /** The first status query loads classes on an I/O thread, so it precedes the measurement by this much. */
+    private static final long STATUS_LEAD_NANOS = SECONDS.toNanos(1);
 
     private final Marketplace marketplace;
     private final BenchSettings settings;
@@ -73,6 +78,8 @@ final class Trial {
                         Thread.ofPlatform().name("bench-sender").daemon()::start))
                 .toList();
 
+        TimeUnit.NANOSECONDS.sleep(startNanos - STATUS_LEAD_NANOS - System.nanoTime());
+        CompletableFuture<Map<String, Long>> electionsBefore = fetchElectionCounts();
         Report.Usage usage = measureUsage(startNanos);
         senders.forEach(CompletableFuture::join);
         if (!readPermits.tryAcquire(MAX_IN_FLIGHT_COUNT, COMPLETION_TIMEOUT_SECONDS, SECONDS)
@@ -80,13 +87,31 @@ final class Trial {
             progress.println("requests without an answer count as errors");
         }
         windowLog.ifPresent(WindowLog::writeAllWindows);
-        return Report.Measurement.summarize(rate, startEpochMillis, usage, recorder);
+        return Report.Measurement.summarize(
+                rate, startEpochMillis, usage, countElectionsSince(electionsBefore.join()), recorder);
+    }
+
+    /** Shards ask nobody, because every shard would ask every node at the same moment. */
+    private CompletableFuture<Map<String, Long>> fetchElectionCounts() {
+        return settings.getShard().count() == 1
+                ? marketplace.driver().fetchElectionCounts()
+                : CompletableFuture.completedFuture(Map.of());
+    }
+
+    private @Nullable Long countElectionsSince(Map<String, Long> initialCounts) {
+        Map<String, Long> finalCounts = fetchElectionCounts().join();
+        if (initialCounts.isEmpty() || finalCounts.isEmpty()) {
+            return null;
+        }
+        var elections = new CounterIncrease(initialCounts);
+        elections.addSample(finalCounts);
+        return elections.getTotal();
     }
 
     private Report.Usage measureUsage(long startNanos) throws InterruptedException {
         TimeUnit.NANOSECONDS.sleep(startNanos - System.nanoTime());
         progress.printf("rate %,d: measuring for %d s%n", rate, settings.durationSeconds);
-        var meter = new UsageMeter(marketplace.driver(), recorder);
+        var meter = new UsageMeter(marketplace.driver(), recorder, settings::sampleDiskReads);
         for (int seconds = 0; seconds < settings.durationSeconds; ) {
             seconds = Math.min(seconds + SAMPLE_INTERVAL_SECONDS, settings.durationSeconds);
             TimeUnit.NANOSECONDS.sleep(startNanos + SECONDS.toNanos(seconds) - System.nanoTime());

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.bench.driver.Change;
+import io.arcstore.bench.driver.Document;
 import io.arcstore.bench.driver.Driver;
 import io.arcstore.bench.driver.Page;
+import io.arcstore.bench.workload.Keys;
 import io.arcstore.bench.workload.Root;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,6 +97,44 @@ class BenchmarkTest {
                     .as("%s", progress)
                     .isZero();
         }
+    }
+
+    @Test
+    void interleavedLoadWritesEveryDocumentAndSeparatesTheOrdersOfEachShopper() throws Exception {
+        var orderRoots = new ArrayList<Root>();
+        var driver = new MemoryDriver() {
+            @Override
+            public synchronized CompletableFuture<?> putAll(Root root, List<Document> documents) {
+                documents.stream()
+                        .filter(document ->
+                                !root.isSeller() && Keys.toPath(document.key()).startsWith("orders/"))
+                        .forEach(_ -> orderRoots.add(root));
+                return super.putAll(root, documents);
+            }
+        };
+        var settings = BenchSettings.parse(
+                "--rate 100 --duration 1 --warmup 0 --shoppers 400 --interleaved-load --verify all".split(" "));
+
+        Report report = new Benchmark(driver, settings, new PrintWriter(progress)).run();
+
+        assertThat(report.wrongAnswerCount()).as("%s", progress).isZero();
+        assertThat(orderRoots).hasSizeGreaterThan(3000);
+        assertThat(IntStream.range(1, orderRoots.size()))
+                .noneMatch(index -> orderRoots.get(index).equals(orderRoots.get(index - 1)));
+    }
+
+    @Test
+    void electionCountIsTheIncreaseOverAllNodes() throws Exception {
+        var samples = List.of(Map.of("n1", 4L, "restarts", 9L), Map.of("n1", 6L, "restarts", 1L))
+                .iterator();
+        var driver = new MemoryDriver() {
+            @Override
+            public CompletableFuture<Map<String, Long>> fetchElectionCounts() {
+                return CompletableFuture.completedFuture(samples.next());
+            }
+        };
+
+        assertThat(runBenchmark(driver, "--verify none").toJson()).contains("\"election_count\":3,");
     }
 
     @Test

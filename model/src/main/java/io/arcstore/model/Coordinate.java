@@ -49,6 +49,9 @@ public record Coordinate(List<String> segments) {
     }
 
     private static List<String> splitPath(String path) {
+        if (path.indexOf('/') < 0) {
+            return List.of(path);
+        }
         int start = path.startsWith("/") ? 1 : 0;
         int end = path.length() > start && path.endsWith("/") ? path.length() - 1 : path.length();
         return Arrays.asList(path.substring(start, end).split("/", -1));
@@ -64,6 +67,12 @@ public record Coordinate(List<String> segments) {
         }
         int byteCount = 0;
         for (int index = 0; index < segment.length(); ) {
+            char character = segment.charAt(index);
+            if (character > '/' && character <= '~') { // Most of printable ASCII needs no other check.
+                byteCount++;
+                index++;
+                continue;
+            }
             int codePoint = segment.codePointAt(index);
             if (codePoint == '/') {
                 throw createError(segments, "has a slash inside a segment");

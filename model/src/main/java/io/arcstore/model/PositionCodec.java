@@ -28,18 +28,19 @@ public final class PositionCodec {
     public static Position encode(Coordinate coordinate, RootDepths rootDepths) {
         List<String> segments = coordinate.segments();
         int capacity = Position.HASH_BYTES;
-        for (String segment : segments) {
-            capacity += 3 * segment.length() + 2;
+        for (int index = 0; index < segments.size(); index++) {
+            capacity += 3 * segments.get(index).length() + 2;
         }
-        ByteBuffer buffer = ByteBuffer.allocate(capacity).position(Position.HASH_BYTES);
+        byte[] bytes = new byte[capacity];
+        int length = Position.HASH_BYTES;
         int rootSegmentCount = Math.min(segments.size(), rootDepths.getDepth(coordinate));
         for (int index = 0; index < segments.size(); index++) {
-            writeSegment(segments.get(index), buffer);
+            length = writeSegment(segments.get(index), bytes, length);
             if (index + 1 == rootSegmentCount) {
-                buffer.putLong(0, hashBytes(buffer.array(), Position.HASH_BYTES, buffer.position()));
+                ByteBuffer.wrap(bytes).putLong(0, hashBytes(bytes, Position.HASH_BYTES, length));
             }
         }
-        return new Position(Arrays.copyOf(buffer.array(), buffer.position()));
+        return new Position(Arrays.copyOf(bytes, length));
     }
 
     /** Returns the coordinate at {@code position}, or throws INVALID_COORDINATE if the position is not one. */
@@ -48,16 +49,22 @@ public final class PositionCodec {
         List<String> segments = new ArrayList<>();
         for (int start = Position.HASH_BYTES; start < bytes.length; ) {
             int end = findSegmentEnd(bytes, start);
-            String segment = end < 0 ? null : readSegment(bytes, start, end);
-            if (segment == null) {
-                throw new ArcstoreException(
-                        ErrorCode.INVALID_COORDINATE,
-                        "position " + position + " has a malformed segment at offset " + start);
-            }
-            segments.add(segment);
+            segments.add(decodeSegment(position, start, end));
             start = end;
         }
         return new Coordinate(segments);
+    }
+
+    /** Returns the last segment of the coordinate at {@code position}, without decoding the others. */
+    public static String decodeLastSegment(Position position) {
+        byte[] bytes = position.bytes();
+        int start = Position.HASH_BYTES;
+        int end = findSegmentEnd(bytes, start);
+        while (end >= 0 && end < bytes.length) {
+            start = end;
+            end = findSegmentEnd(bytes, start);
+        }
+        return decodeSegment(position, start, end);
     }
 
     /** Returns the ancestor of a document position with {@code segmentCount} segments, or the position if it has no more. */
@@ -104,30 +111,38 @@ public final class PositionCodec {
         return HASHER.hashBytesToLong(bytes, start, end - start);
     }
 
+    private static String decodeSegment(Position position, int start, int end) {
+        String segment = end < 0 ? null : readSegment(position.bytes(), start, end);
+        if (segment == null) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_COORDINATE,
+                    "position " + position + " has a malformed segment at offset " + start);
+        }
+        return segment;
+    }
+
     /** Returns null unless the bytes from {@code start} to {@code end} are the canonical encoding of a segment. */
     private static @Nullable String readSegment(byte[] bytes, int start, int end) {
         String text = new String(bytes, start + 1, end - start - 2, StandardCharsets.UTF_8);
         int leadingZeroCount = bytes[end - 1] & 0xFF;
         String segment = leadingZeroCount == 0 ? text : "0".repeat(leadingZeroCount) + text;
-        ByteBuffer canonical = ByteBuffer.allocate(3 * segment.length() + 2);
-        writeSegment(segment, canonical);
-        return Arrays.equals(bytes, start, end, canonical.array(), 0, canonical.position()) ? segment : null;
+        byte[] canonical = new byte[3 * segment.length() + 2];
+        return Arrays.equals(bytes, start, end, canonical, 0, writeSegment(segment, canonical, 0)) ? segment : null;
     }
 
-    private static void writeSegment(String segment, ByteBuffer buffer) {
+    /** Writes {@code segment} at {@code start}, and returns the offset after it. */
+    private static int writeSegment(String segment, byte[] output, int start) {
         byte[] bytes = segment.getBytes(StandardCharsets.UTF_8);
-        if (!isNumeric(bytes)) {
-            buffer.put((byte) TEXT_TAG).put(bytes).put((byte) 0);
-            return;
-        }
+        boolean isNumeric = isNumeric(bytes);
         int leadingZeroCount = 0;
-        while (leadingZeroCount < bytes.length && bytes[leadingZeroCount] == '0') {
+        while (isNumeric && leadingZeroCount < bytes.length && bytes[leadingZeroCount] == '0') {
             leadingZeroCount++;
         }
-        int digitCount = bytes.length - leadingZeroCount;
-        buffer.put((byte) (FIRST_NUMERIC_TAG + digitCount))
-                .put(bytes, leadingZeroCount, digitCount)
-                .put((byte) leadingZeroCount);
+        int byteCount = bytes.length - leadingZeroCount;
+        output[start] = (byte) (isNumeric ? FIRST_NUMERIC_TAG + byteCount : TEXT_TAG);
+        System.arraycopy(bytes, leadingZeroCount, output, start + 1, byteCount);
+        output[start + 1 + byteCount] = (byte) leadingZeroCount;
+        return start + byteCount + 2;
     }
 
     private static boolean isNumeric(byte[] bytes) {

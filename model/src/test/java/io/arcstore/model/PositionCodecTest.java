@@ -27,6 +27,8 @@ class PositionCodecTest extends ModelArbitraries {
         Position position = encodePath(coordinate.toString());
 
         assertThat(PositionCodec.decode(position)).isEqualTo(coordinate);
+        assertThat(PositionCodec.decodeLastSegment(position))
+                .isEqualTo(coordinate.segments().get(coordinate.segments().size() - 1));
         assertThat(Interval.ALL.contains(position)).isTrue();
         assertThat(Arc.CONTROLLER_EXTENT.contains(position)).isFalse();
     }

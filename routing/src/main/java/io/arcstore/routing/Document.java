@@ -10,6 +10,11 @@ public record Document(StoredDocument stored) {
         return PositionCodec.decode(stored.position());
     }
 
+    /** Returns the last segment of the coordinate, such as an order's id, at a fraction of the cost of all segments. */
+    public String getLastSegment() {
+        return PositionCodec.decodeLastSegment(stored.position());
+    }
+
     /** Returns a positive number that this coordinate never has with another content. */
     public long getVersion() {
         return stored.version();

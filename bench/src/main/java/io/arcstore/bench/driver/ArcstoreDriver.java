@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 /** Arcstore through its Java client. Closing the driver closes the client. */
 public final class ArcstoreDriver implements Driver {
     private static final String CPU_COUNTER = "cpu_nanos";
+    private static final String ELECTION_COUNTER = "leaderships_gained";
     private static final Subring ORDERS = Subring.of("orders").withDescendingOrder();
     private static final List<Subring> PAGE = List.of(
             Subring.ofDocument(Keys.toPath(Keys.PROFILE)),
@@ -39,18 +40,24 @@ public final class ArcstoreDriver implements Driver {
 
     /** Returns the CPU time that each reachable node reports in its status, by node id. */
     public static Map<String, Long> fetchCpuNanos(ArcstoreClient client) {
-        var cpuNanos = new HashMap<String, Long>();
-        List<NodeReport> nodes = client.getStatusAsync()
+        return fetchCounter(client, CPU_COUNTER).join();
+    }
+
+    /** Returns the counter {@code name} of each reachable node, by node id. */
+    private static CompletableFuture<Map<String, Long>> fetchCounter(ArcstoreClient client, String name) {
+        return client.getStatusAsync()
                 .thenApply(status -> status.nodes())
                 .exceptionally(_ -> List.of()) // An outage is measured through the requests; it must not end the run.
-                .join();
-        for (NodeReport node : nodes) {
-            Long nanos = node.getCounters().get(CPU_COUNTER);
-            if (nanos != null) {
-                cpuNanos.put(node.member().id(), nanos);
-            }
-        }
-        return cpuNanos;
+                .thenApply(nodes -> {
+                    var values = new HashMap<String, Long>();
+                    for (NodeReport node : nodes) {
+                        Long value = node.getCounters().get(name);
+                        if (value != null) {
+                            values.put(node.member().id(), value);
+                        }
+                    }
+                    return values;
+                });
     }
 
     public ArcstoreClient getClient() {
@@ -117,6 +124,11 @@ public final class ArcstoreDriver implements Driver {
     }
 
     @Override
+    public CompletableFuture<Map<String, Long>> fetchElectionCounts() {
+        return fetchCounter(client, ELECTION_COUNTER);
+    }
+
+    @Override
     public void close() {
         client.close();
     }
@@ -143,8 +155,7 @@ public final class ArcstoreDriver implements Driver {
 
     private static void addDocuments(SubringResult result, List<Document> documents) {
         for (var document : result.documents()) {
-            documents.add(new Document(
-                    Keys.parseKey(document.getCoordinate().segments().getLast()), document.getJson()));
+            documents.add(new Document(Keys.parseKey(document.getLastSegment()), document.getJson()));
         }
     }
 }

@@ -30,6 +30,13 @@ public interface Driver extends AutoCloseable {
     /** Puts all {@code documents}; not necessarily atomically. */
     CompletableFuture<?> putAll(Root root, List<Document> documents);
 
+    /** Puts the documents of several roots; not necessarily atomically. */
+    default CompletableFuture<?> putAll(Map<Root, List<Document>> documents) {
+        return CompletableFuture.allOf(documents.entrySet().stream()
+                .map(entry -> putAll(entry.getKey(), entry.getValue()))
+                .toArray(CompletableFuture[]::new));
+    }
+
     /** Whether a write that failed with {@code failure} is certain never to be applied. */
     default boolean isRefusal(Throwable failure) {
         return false;
@@ -37,6 +44,11 @@ public interface Driver extends AutoCloseable {
 
     /** Returns the CPU time that each server process has used since it started, or nothing where it is unknown. */
     Map<String, Long> getServerCpuNanos();
+
+    /** Returns the elections that each reachable server has won since it started, or nothing where it is unknown. */
+    default CompletableFuture<Map<String, Long>> fetchElectionCounts() {
+        return CompletableFuture.completedFuture(Map.of());
+    }
 
     @Override
     void close();

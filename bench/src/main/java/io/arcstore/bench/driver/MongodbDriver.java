@@ -155,14 +155,19 @@ public final class MongodbDriver implements Driver {
 
     @Override
     public CompletableFuture<?> putAll(Root root, List<Document> documents) {
-        return CompletableFuture.runAsync(() -> insertOrReplace(root, documents), writers);
+        return putAll(Map.of(root, documents));
+    }
+
+    @Override
+    public CompletableFuture<?> putAll(Map<Root, List<Document>> documents) {
+        return CompletableFuture.runAsync(() -> insertOrReplace(documents), writers);
     }
 
     /** A multi-document insert is several times cheaper than upserts, but fails on an earlier load's data. */
-    private void insertOrReplace(Root root, List<Document> documents) {
-        List<BsonDocument> encoded = documents.stream()
-                .map(document -> encode(root, document.key(), document.json()))
-                .toList();
+    private void insertOrReplace(Map<Root, List<Document>> documents) {
+        var encoded = new ArrayList<BsonDocument>();
+        documents.forEach((root, ofRoot) ->
+                ofRoot.forEach(document -> encoded.add(encode(root, document.key(), document.json()))));
         try {
             collection.insertMany(encoded);
         } catch (MongoBulkWriteException duplicateKey) {

@@ -51,7 +51,7 @@ public final class PostgresqlDriver implements Driver {
         selectRangeSql = select + "BETWEEN ? AND ? ORDER BY key DESC LIMIT ?";
         insertSql = "INSERT INTO " + table + " VALUES (?, ?, ?)";
         putSql = insertSql + orReplace;
-        putAllSql = "INSERT INTO " + table + " SELECT ?, * FROM unnest(?::bigint[], ?::text[])" + orReplace;
+        putAllSql = "INSERT INTO " + table + " SELECT * FROM unnest(?::bigint[], ?::bigint[], ?::text[])" + orReplace;
         patchSql = "UPDATE " + table + " SET body = body::jsonb || ?::jsonb WHERE root = ? AND key = ?";
         deleteSql = "DELETE FROM " + table + " WHERE root = ? AND key = ?";
         checkOutSql = "WITH cart AS (" + deleteSql + ") " + insertSql;
@@ -101,11 +101,20 @@ public final class PostgresqlDriver implements Driver {
 
     @Override
     public CompletableFuture<?> putAll(Root root, List<Document> documents) {
-        long[] keys = documents.stream().mapToLong(Document::key).toArray();
-        String[] bodies = documents.stream()
-                .map(document -> new String(document.json(), UTF_8))
-                .toArray(String[]::new);
-        return submit(writers, putAllSql, root.getId(), keys, bodies);
+        return putAll(Map.of(root, documents));
+    }
+
+    @Override
+    public CompletableFuture<?> putAll(Map<Root, List<Document>> documents) {
+        long[] rootIds = documents.entrySet().stream()
+                .flatMapToLong(entry ->
+                        entry.getValue().stream().mapToLong(_ -> entry.getKey().getId()))
+                .toArray();
+        List<Document> rows = documents.values().stream().flatMap(List::stream).toList();
+        long[] keys = rows.stream().mapToLong(Document::key).toArray();
+        String[] bodies =
+                rows.stream().map(row -> new String(row.json(), UTF_8)).toArray(String[]::new);
+        return submit(writers, putAllSql, rootIds, keys, bodies);
     }
 
     @Override

@@ -25,10 +25,12 @@ public final class Documents {
 
     private final Dataset dataset;
     private final Fragments fragments;
+    private final VerifiedDocuments verified;
 
     public Documents(Dataset dataset) {
         this.dataset = dataset;
         this.fragments = new Fragments(dataset.seed());
+        this.verified = new VerifiedDocuments(dataset);
     }
 
     public byte[] createDocument(Root root, long key, long revision) {
@@ -48,7 +50,12 @@ public final class Documents {
      */
     public long getVerifiedRevision(Root root, long key, byte[] json) {
         long revision = parseLeadingRevision(json);
+        long fingerprint = verified.computeFingerprint(root, key, json);
+        if (verified.contains(root, fingerprint)) {
+            return revision;
+        }
         if (revision >= 0 && renderDocument(root, key, revision).contentEquals(json)) {
+            verified.add(root, fingerprint);
             return revision;
         }
         try {

@@ -61,6 +61,19 @@ class WorkloadTest {
     }
 
     @Test
+    void verifiedDocumentIsStillForeignWithAnyChangedByteOrAtAnotherKey() {
+        var root = new Root(false, 5);
+        byte[] json = DOCUMENTS.createDocument(root, 17, 17);
+        for (int index = 0; index < json.length; index++) {
+            assertThat(DOCUMENTS.getVerifiedRevision(root, 17, json)).isEqualTo(17);
+            byte[] changed = json.clone();
+            changed[index] ^= 1;
+            assertThat(DOCUMENTS.getVerifiedRevision(root, 17, changed)).isEqualTo(Documents.FOREIGN);
+        }
+        assertThat(DOCUMENTS.getVerifiedRevision(root, 18, json)).isEqualTo(Documents.FOREIGN);
+    }
+
+    @Test
     void scheduleDependsOnlyOnTheSeed() {
         assertThat(createRequests(1, 100)).isEqualTo(createRequests(1, 100)).isNotEqualTo(createRequests(2, 100));
     }
