@@ -134,6 +134,7 @@ public final class BenchSettings {
         derived.warmupSeconds = 0;
         derived.windowSeconds = windowSeconds;
         derived.shard = shard;
+        derived.windowLogFile = windowLogFile;
         derived.mix = toChoice(trialMix);
         derived.topSellerShare = trialTopSellerShare;
         return derived;

@@ -1,6 +1,7 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import java.util.List;
 
@@ -28,4 +29,10 @@ public sealed interface PieceRequest extends Request {
 
     /** The second phase of a transaction. */
     record FinishPiece(long arcId, Extent extent, TransactionId id, Decision decision) implements PieceRequest {}
+
+    /** Seals {@code interval} of a piece. The answer is {@link Response.Done} if it is empty and now sealed. */
+    record SealPiece(long arcId, Extent extent, Position root, Interval interval) implements PieceRequest {}
+
+    /** From a sealed piece to the home arc: opens the transaction that unseals the piece at {@code position}. */
+    record UnsealPiece(long arcId, Extent extent, Position root, Position position) implements PieceRequest {}
 }

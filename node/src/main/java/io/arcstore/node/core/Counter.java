@@ -37,5 +37,7 @@ public enum Counter {
     CROSS_ARC_READS,
     /** Rounds of cross-arc reads that were repeated because a piece changed. */
     CROSS_ARC_READ_CONFLICTS,
+    /** Scans of empty intervals that cross-arc reads skipped because of a seal. */
+    SEALED_SCANS_SKIPPED,
     PEER_FRAMES_SENT
 }

@@ -1,6 +1,8 @@
 package io.arcstore.node.crossarc;
 
 import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
@@ -22,6 +24,7 @@ public final class CrossArcService {
     private final PieceReader pieceReader;
     private final BackupSnapshots backupSnapshots;
     private final Participant participant;
+    private final Unsealer unsealer;
     private final ReadCoordinator reads;
     private final TransactionCoordinator transactions;
 
@@ -30,13 +33,19 @@ public final class CrossArcService {
         pieceReader = new PieceReader(context, replicas, confirmer, scanner);
         backupSnapshots = new BackupSnapshots(context, replicas, pieceReader);
         participant = new Participant(context, replicas);
-        reads = new ReadCoordinator(context, router);
+        unsealer = new Unsealer(context, replicas, router, participant);
+        reads = new ReadCoordinator(context, replicas, confirmer, router);
         transactions = new TransactionCoordinator(context, replicas, router);
     }
 
     /** Serves a client's read that spans the pieces of its root. */
     public void coordinateRead(Request.Read read, Consumer<Response> responder) {
         reads.onRead(read, responder);
+    }
+
+    /** Starts to remove the seals of a piece that this node leads, for a put at {@code position}. */
+    public void requestUnsealing(long arcId, Position root, Position position) {
+        unsealer.requestUnsealing(arcId, root, position);
     }
 
     public void onBackupRequest(BackupRequest request, Consumer<Response> responder) {
@@ -53,6 +62,9 @@ public final class CrossArcService {
             case PieceRequest.FinishPiece(long arcId, Extent extent, TransactionId id, Decision decision) ->
                 participant.proposeStep(
                         arcId, id.root(), request, new Command.FinishTransaction(id, extent, decision), responder);
+            case PieceRequest.SealPiece(long arcId, Extent extent, Position root, Interval interval) ->
+                participant.proposeStep(arcId, root, request, new Command.SealInterval(extent, interval), responder);
+            case PieceRequest.UnsealPiece unseal -> unsealer.onRequest(unseal, responder);
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and calls the pieces of a root, with the routing, hedging and retries of a client. */
@@ -66,6 +67,12 @@ final class PieceRouter {
                 }
             });
         }
+    }
+
+    /** Calls the leader of the arc that holds the position of {@code root}. */
+    void callHome(Position root, Function<Arc, PieceRequest> requestFactory, Consumer<ArcReply> callback) {
+        router.adoptTopology(context.topology().get());
+        router.callArc(root, ArcTarget.LEADER, requestFactory::apply, CALL_TIMEOUT_NANOS, callback);
     }
 
     void onPeerDisconnected(String peerId) {

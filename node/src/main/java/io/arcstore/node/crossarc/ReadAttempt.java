@@ -5,6 +5,9 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.crossarc.EmptyIntervals.PieceInterval;
+import io.arcstore.node.read.ReadConfirmer;
+import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.PieceRequest;
@@ -12,12 +15,12 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -25,31 +28,35 @@ import java.util.function.Consumer;
  * One attempt to read a snapshot across pieces: it reads the pieces that it needs, then asks each of them again for the
  * version of its last write. If none has changed, all pieces held what they returned at the moment between the two
  * phases. A transaction cannot be half visible at that moment, because a piece that it has locked does not answer.
+ * Sealed intervals are skipped, and the second phase confirms with the home arc that they were still sealed.
  */
 final class ReadAttempt {
     private final NodeContext context;
     private final PieceRouter router;
-    private final EmptyPieces emptyPieces;
+    private final ReadConfirmer confirmer;
+    private final EmptyIntervals emptyIntervals;
+    private final ArcReplica home;
     private final Position root;
     private final long holdId;
     private final long holdNanos;
     private final Consumer<Response> callback;
     private final List<ScanMerger> mergers = new ArrayList<>();
     private final Map<Arc, Long> lastVersions = new LinkedHashMap<>();
-    private final Map<Arc, Scan> emptyScans = new LinkedHashMap<>();
+    private final Map<PieceInterval, Long> sealIndexes = new LinkedHashMap<>();
     private final Set<String> nodes = new LinkedHashSet<>();
+    private int pendingCheckCount;
+    private boolean hasStaleSeal;
+
+    /** The objects that all attempts of a node share. */
+    record Services(NodeContext context, PieceRouter router, ReadConfirmer confirmer, EmptyIntervals emptyIntervals) {}
 
     /** {@code callback} gets a result or a refusal, which is STALE_EPOCH if a piece has changed. */
-    ReadAttempt(
-            NodeContext context,
-            PieceRouter router,
-            EmptyPieces emptyPieces,
-            Position root,
-            long holdNanos,
-            Consumer<Response> callback) {
-        this.context = context;
-        this.router = router;
-        this.emptyPieces = emptyPieces;
+    ReadAttempt(Services services, ArcReplica home, Position root, long holdNanos, Consumer<Response> callback) {
+        this.context = services.context();
+        this.router = services.router();
+        this.confirmer = services.confirmer();
+        this.emptyIntervals = services.emptyIntervals();
+        this.home = home;
         this.root = root;
         this.holdId = context.random().nextLong();
         this.holdNanos = holdNanos;
@@ -70,23 +77,62 @@ final class ReadAttempt {
             }
         }
         if (readers.isEmpty()) {
-            lastVersions.keySet().forEach(piece -> readers.put(piece, List.of()));
-            readPieces(readers, 0, this::sendResult);
+            startValidation();
         } else {
             readPieces(readers, holdNanos, this::readNextPieces);
         }
     }
 
-    /** A piece that was empty counts as read at the version that it had then. */
     private List<Arc> takePiecesToScan(ScanMerger merger) {
         List<Arc> pieces = new ArrayList<>();
-        for (Arc piece : merger.takeNextPieces(next -> emptyPieces.findVersion(next, merger.getScan()) != null)) {
-            Long version = emptyPieces.findVersion(piece, merger.getScan());
-            if (version == null || !version.equals(lastVersions.computeIfAbsent(piece, _ -> version))) {
+        for (Arc piece :
+                merger.takeNextPieces(next -> emptyIntervals.wasEmpty(PieceInterval.of(next, merger.getScan())))) {
+            PieceInterval key = PieceInterval.of(piece, merger.getScan());
+            Long sealIndex = emptyIntervals.findSealIndex(key);
+            if (sealIndex == null) {
                 pieces.add(piece);
+            } else {
+                sealIndexes.merge(key, sealIndex, Math::min);
             }
         }
         return pieces;
+    }
+
+    private void startValidation() {
+        pendingCheckCount = sealIndexes.isEmpty() ? 1 : 2;
+        Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
+        lastVersions.keySet().forEach(piece -> readers.put(piece, List.of()));
+        readPieces(readers, 0, this::completeCheck);
+        if (!sealIndexes.isEmpty()) {
+            long deadlineNanos = context.getNanos() + ReadConfirmer.TIMEOUT_NANOS;
+            confirmer.confirm(new SealCheck(
+                    home, root, Collections.min(sealIndexes.values()), deadlineNanos, this::onSealsChecked));
+        }
+    }
+
+    private void onSealsChecked(boolean areValid, List<String> contactedNodes) {
+        nodes.addAll(contactedNodes);
+        if (!areValid) {
+            hasStaleSeal = true;
+            sealIndexes.keySet().forEach(emptyIntervals::removeSeal);
+        }
+        completeCheck();
+    }
+
+    private void completeCheck() {
+        if (--pendingCheckCount > 0) {
+            return;
+        }
+        if (hasStaleSeal) {
+            reportConflict("the seals of the empty pieces could not be confirmed");
+        } else {
+            sendResult();
+        }
+    }
+
+    private void reportConflict(String message) {
+        context.counters().increment(Counter.CROSS_ARC_READ_CONFLICTS);
+        callback.accept(Response.Refusal.of(ErrorCode.STALE_EPOCH, message));
     }
 
     private void readPieces(Map<Arc, List<ScanMerger>> readers, long requestedHoldNanos, Runnable onUnchanged) {
@@ -116,26 +162,25 @@ final class ReadAttempt {
             return false;
         }
         if (lastVersions.computeIfAbsent(piece, ignored -> result.lastVersion()) != result.lastVersion()) {
-            lastVersions.keySet().forEach(emptyPieces::removePiece);
-            context.counters().increment(Counter.CROSS_ARC_READ_CONFLICTS);
-            callback.accept(
-                    Response.Refusal.of(ErrorCode.STALE_EPOCH, "arc " + piece.id() + " changed during the read"));
+            reportConflict("arc " + piece.id() + " changed during the read");
             return false;
         }
         nodes.addAll(result.nodes());
         for (int index = 0; index < pieceMergers.size(); index++) {
             ScanResult scanResult = result.results().get(index);
             pieceMergers.get(index).addResult(piece, scanResult);
+            PieceInterval key = PieceInterval.of(piece, pieceMergers.get(index).getScan());
             if (scanResult.documents().isEmpty() && !scanResult.hasMore()) {
-                emptyScans.put(piece, pieceMergers.get(index).getScan());
+                emptyIntervals.addEmptyScan(home, root, piece.id(), key);
+            } else {
+                emptyIntervals.removeInterval(key);
             }
         }
         return true;
     }
 
     private void sendResult() {
-        emptyScans.forEach(
-                (piece, scan) -> emptyPieces.addResult(piece, scan, Objects.requireNonNull(lastVersions.get(piece))));
+        context.counters().add(Counter.SEALED_SCANS_SKIPPED, sealIndexes.size());
         List<ScanResult> results = new ArrayList<>();
         long remainingBytes = BufferedStore.MAX_SCAN_BYTES;
         for (ScanMerger merger : mergers) {

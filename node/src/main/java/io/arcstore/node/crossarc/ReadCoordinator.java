@@ -5,6 +5,9 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.read.ReadConfirmer;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -34,23 +37,28 @@ final class ReadCoordinator {
 
     private final NodeContext context;
     private final PieceRouter router;
-    private final EmptyPieces emptyPieces = new EmptyPieces();
+    private final ReplicaSet replicas;
+    private final ReadAttempt.Services services;
 
     /** For each query with a round in progress, the reads that wait for the next round. */
     private final Map<Query, List<Consumer<Response>>> waitingReads = new HashMap<>();
 
     private long meanAttemptNanos;
 
-    private record Query(Position root, List<Scan> scans) {}
+    private record Query(ArcReplica home, Position root, List<Scan> scans) {}
 
-    ReadCoordinator(NodeContext context, PieceRouter router) {
+    ReadCoordinator(NodeContext context, ReplicaSet replicas, ReadConfirmer confirmer, PieceRouter router) {
         this.context = context;
         this.router = router;
+        this.replicas = replicas;
+        this.services =
+                new ReadAttempt.Services(context, router, confirmer, new EmptyIntervals(context.scheduler(), router));
     }
 
     void onRead(Request.Read read, Consumer<Response> responder) {
         context.counters().increment(Counter.CROSS_ARC_READS);
-        Query query = new Query(Objects.requireNonNull(read.root()), read.scans());
+        Query query = new Query(
+                Objects.requireNonNull(replicas.find(read.arcId())), Objects.requireNonNull(read.root()), read.scans());
         List<Consumer<Response>> waiting = waitingReads.get(query);
         if (waiting == null ? waitingReads.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
             context.counters().increment(Counter.OVERLOAD_REFUSALS);
@@ -103,7 +111,7 @@ final class ReadCoordinator {
                 callback.accept(response);
             }
         };
-        new ReadAttempt(context, router, emptyPieces, query.root(), firstHoldNanos << attemptIndex, onResponse)
+        new ReadAttempt(services, query.home(), query.root(), firstHoldNanos << attemptIndex, onResponse)
                 .start(query.scans(), pieces);
     }
 }

@@ -9,6 +9,7 @@ import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Seals;
 import io.arcstore.node.store.Keyspace;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
@@ -62,9 +63,11 @@ public final class ReplicaSet {
     public void load(StoredMetadata metadata) {
         unclaimedLogs = context.log().replay();
         for (byte[] value : metadata.getValues(MetadataKind.ARC_STATE)) {
-            ArcState state = Codec.of(ArcState.class).decode(value);
+            Codec.Prefix<ArcState> stored = Codec.of(ArcState.class).decodePrefix(value);
+            ArcState state = stored.value();
             ArcStateMachine machine =
                     new ArcStateMachine(context, state, context.store().createKeyspace(state.arc()));
+            machine.loadSeals(Seals.decode(stored.suffix()));
             metadata.getValues(MetadataKind.WRITE_RESULTS, state.arc().id())
                     .forEach(chunk -> machine.getResults().load(chunk, true));
             addReplica(machine, Replica.createToken(context.random()));
@@ -250,6 +253,7 @@ public final class ReplicaSet {
                     parentMachine.getKeyspace().cacheId());
             ArcStateMachine machine = new ArcStateMachine(context, piece, keyspace);
             machine.getResults().load(results, false);
+            machine.loadSeals(parentMachine.getSeals().restrictTo(piece.arc().extent()));
             machine.register(estimate);
             addReplica(machine, parent.getRaft().getSelf().token()).getRaft().assumeLeader(leader);
         }

@@ -9,6 +9,7 @@ import io.arcstore.node.port.DocumentImport;
 import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Seals;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.wire.Codec;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class SnapshotInstaller {
     private final Set<Long> installingArcIds = new HashSet<>();
 
     /** A snapshot whose first chunk has arrived. */
-    record Installation(ArcReplica replica, SnapshotHeader header, DocumentImport documents) {}
+    record Installation(ArcReplica replica, SnapshotHeader header, Seals seals, DocumentImport documents) {}
 
     SnapshotInstaller(NodeContext context) {
         this.context = context;
@@ -49,7 +50,7 @@ final class SnapshotInstaller {
         return installingArcIds.contains(arcId);
     }
 
-    Installation beginInstallation(ArcReplica replica, SnapshotHeader header) {
+    Installation beginInstallation(ArcReplica replica, SnapshotHeader header, Seals seals) {
         Arc arc = header.state().arc();
         replica.beginSnapshot(header.state());
         context.store()
@@ -59,7 +60,7 @@ final class SnapshotInstaller {
         StoreOperation tracking = new StoreOperation.TrackUsage(
                 arc.id(), arc.extent().getLane(), arc.extent().interval(), Usage.ZERO);
         context.store().add(tracking, 0);
-        return new Installation(replica, header, context.store().startImport(arc));
+        return new Installation(replica, header, seals, context.store().startImport(arc));
     }
 
     void abortInstallation(Installation installation) {
@@ -102,6 +103,7 @@ final class SnapshotInstaller {
                 header.state(),
                 context.store().createKeyspace(header.state().arc()));
         machine.getResults().load(header.recordedResults(), false);
+        machine.loadSeals(installation.seals());
         replica.storeSnapshotState(machine);
         lastSteps.add(() -> {
             if (!replica.isClosed()) {

@@ -10,6 +10,7 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.snapshot.SnapshotInstaller.Installation;
+import io.arcstore.node.state.Seals;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.wire.Codec;
 import java.util.LinkedHashMap;
@@ -97,10 +98,13 @@ public final class SnapshotReceiver {
             return;
         }
         if (transfer.installation == null && !transfer.replica.isClosed()) {
-            SnapshotHeader header = Codec.of(SnapshotHeader.class).decode(chunk.header());
+            Codec.Prefix<SnapshotHeader> decoded =
+                    Codec.of(SnapshotHeader.class).decodePrefix(chunk.header());
+            SnapshotHeader header = decoded.value();
             if (transfer.replica.needsSnapshot(header.state())
                     && !replicas.isOccupiedByOther(header.state().arc())) {
-                transfer.installation = installer.beginInstallation(transfer.replica, header);
+                transfer.installation =
+                        installer.beginInstallation(transfer.replica, header, Seals.decode(decoded.suffix()));
             }
         }
         Installation installation = transfer.installation;

@@ -129,7 +129,7 @@ public final class SnapshotSender {
                 transferId,
                 header.state(),
                 context.store().openSnapshot(),
-                Codec.of(SnapshotHeader.class).encode(header));
+                machine.getSeals().appendTo(Codec.of(SnapshotHeader.class).encode(header)));
         transfers.put(destination, transfer);
         return transfer;
     }

@@ -110,6 +110,20 @@ public final class ArcStateMachine {
         return transactionRules.getTransactions();
     }
 
+    public Seals getSeals() {
+        return transactionRules.getSeals();
+    }
+
+    /** Sets the seals of a state from the store, a snapshot or a split, before any entry is applied. */
+    public void loadSeals(Seals seals) {
+        transactionRules.setSeals(seals);
+    }
+
+    /** Returns an upper bound of the log index at which this arc last decided to commit a transaction. */
+    public long getLastDecisionIndex() {
+        return transactionRules.getLastDecisionIndex();
+    }
+
     public WriteSample getWriteSample() {
         return writeSample;
     }
@@ -140,6 +154,8 @@ public final class ArcStateMachine {
                             ? List.of()
                             : open.getMutations().stream().flatMap(List::stream).toList(),
                     arc.extent());
+        } else if (command instanceof Command.SealInterval seal) {
+            workingSet.requireLastPosition(seal.interval());
         } else if (command instanceof SplitArc splitArc
                 && splitArc.split() instanceof Split.StripeSplit split
                 && !SplitExtents.getStripedCollection(arc.extent(), split).isEmpty()) {
@@ -171,6 +187,8 @@ public final class ArcStateMachine {
                 case DecideTransaction decide -> transactionRules.decide(decide, workingSet);
                 case FinishTransaction finish -> transactionRules.finish(finish, workingSet);
                 case ForgetTransaction forget -> transactionRules.forget(forget);
+                case Command.SealInterval seal -> transactionRules.sealInterval(seal, workingSet);
+                case Command.BeginUnsealing begin -> transactionRules.beginUnsealing(begin, appliedIndex + 1);
             };
         } catch (MutationEvaluator.DocumentNotLoadedException notLoaded) {
             return null;
@@ -218,6 +236,11 @@ public final class ArcStateMachine {
         return write.isCrossArc()
                 ? getTransactions().coordinated() != null
                 : getTransactions().isLocked(write.root().getRootHash());
+    }
+
+    /** Returns a position that must be unsealed before {@code write} can be evaluated, or null. */
+    public @Nullable Position findSealedPut(Request.Write write) {
+        return arc.fence().isClosed() ? null : getSeals().findSealedPut(write.mutations());
     }
 
     public Outcome.Refused createDrainingRefusal() {
@@ -285,7 +308,7 @@ public final class ArcStateMachine {
         if (screened != null) {
             return screened;
         }
-        if (isBlocked(write)) {
+        if (isBlocked(write) || findSealedPut(write) != null) {
             return new Outcome.Blocked();
         }
         // Recorded, so that a delayed attempt of the same write is refused even after resume.
@@ -386,7 +409,7 @@ public final class ArcStateMachine {
         if (!isDeleted) {
             store.putMetadata(
                     MetadataKind.ARC_STATE.createKey(arc.id(), 0),
-                    Codec.of(ArcState.class).encode(getState()));
+                    getSeals().appendTo(Codec.of(ArcState.class).encode(getState())));
             results.storeChanges(store, arc.id());
         }
     }

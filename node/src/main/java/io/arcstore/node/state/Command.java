@@ -2,6 +2,8 @@ package io.arcstore.node.state;
 
 import io.arcstore.model.Extent;
 import io.arcstore.model.Fence;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
 import io.arcstore.model.Split;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
@@ -43,4 +45,10 @@ public sealed interface Command {
 
     /** On the home arc: closes the transaction, after every participant has finished. */
     record ForgetTransaction(TransactionId id) implements Command {}
+
+    /** On a piece other than the home arc: adds {@code interval} to its {@link Seals}, if it is empty and not locked. */
+    record SealInterval(Extent extent, Interval interval) implements Command {}
+
+    /** On the home arc: opens a transaction that changes no document, with the piece at {@code position}. */
+    record BeginUnsealing(Position root, Position position) implements Command {}
 }

@@ -36,14 +36,64 @@ import org.jspecify.annotations.Nullable;
 final class TransactionRules {
     private final ArcStateMachine machine;
     private Transactions transactions;
+    private Seals seals = Seals.NONE;
+
+    /** At least the index of the last decision that committed. It is not stored, so replicas can differ in it. */
+    private long lastDecisionIndex;
 
     TransactionRules(ArcStateMachine machine, Transactions transactions) {
         this.machine = machine;
         this.transactions = transactions;
+        this.lastDecisionIndex = machine.getAppliedIndex();
     }
 
     Transactions getTransactions() {
         return transactions;
+    }
+
+    Seals getSeals() {
+        return seals;
+    }
+
+    void setSeals(Seals newSeals) {
+        seals = newSeals;
+    }
+
+    long getLastDecisionIndex() {
+        return lastDecisionIndex;
+    }
+
+    Outcome sealInterval(Command.SealInterval seal, WorkingSet workingSet) {
+        if (!machine.getArc().extent().equals(seal.extent())) {
+            return createSplitRefusal();
+        }
+        Seals extended = seals.withInterval(seal.interval());
+        if (workingSet.getLastPosition() != null
+                || transactions.isOpen()
+                || extended.intervals().size() > Seals.MAX_INTERVALS) {
+            return new Outcome.Refused(
+                    ErrorCode.CONDITION_FAILED,
+                    "arc " + machine.getArc().id() + " cannot seal " + seal.interval(),
+                    false);
+        }
+        seals = extended;
+        return new Outcome.Completed();
+    }
+
+    /** A closed fence does not refuse it, since the sealed piece may be outside the drain. */
+    Outcome beginUnsealing(Command.BeginUnsealing begin, long index) {
+        Arc arc = machine.getArc();
+        if (!arc.extent().contains(begin.root())) {
+            return createSplitRefusal();
+        }
+        if (transactions.coordinated() != null) {
+            return new Outcome.Refused(ErrorCode.UNAVAILABLE, "arc " + arc.id() + " has an open transaction", false);
+        }
+        Mutation check = new Mutation(Mutation.Kind.CHECK, begin.position(), new byte[0], Mutation.ANY_VERSION);
+        Request.Write write = new Request.Write(
+                arc.id(), arc.getEpoch(), new RequestId(0, -index), index, false, true, begin.root(), List.of(check));
+        setCoordinated(new Coordinated(new TransactionId(begin.root(), index), List.of(write), null));
+        return new Outcome.Completed();
     }
 
     Outcome begin(Command.BeginTransaction begin, long index) {
@@ -106,7 +156,13 @@ final class TransactionRules {
                 MutationEvaluator.evaluate(open.getMutations(), machine.getArc().extent(), workingSet);
         Vote vote = decide.vote().combine(new Vote(machine.getLastVersion(), evaluation.failure()));
         Decision decision = new Decision(countValidWrites(open.writes(), vote.failure()), vote.lastVersion() + 1);
-        applyCommitted(evaluation.effects(), decision, workingSet);
+        if (decision.committedCount() > 0) {
+            lastDecisionIndex = machine.getAppliedIndex() + 1;
+        }
+        // Behind a closed fence the transaction only unseals a piece, and the version of this arc must not change.
+        if (!machine.getArc().fence().isClosed()) {
+            applyCommitted(evaluation.effects(), decision, workingSet);
+        }
         for (int index = 0; index < open.writes().size(); index++) {
             RequestId id = open.writes().get(index).id();
             if (index < decision.committedCount()) {
@@ -130,7 +186,9 @@ final class TransactionRules {
         if (prepared != null && !prepared.id().equals(finish.id())) {
             return new Outcome.Completed();
         }
-        if (prepared != null) {
+        if (prepared != null && finish.decision().committedCount() > 0) {
+            // After an abort the seals stay, because it may have been decided before they were set.
+            seals = Seals.NONE;
             applyCommitted(prepared.effects(), finish.decision(), workingSet);
         }
         transactions = new Transactions(transactions.coordinated(), null, finish.id());

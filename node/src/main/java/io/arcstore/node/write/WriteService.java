@@ -4,6 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Fence;
 import io.arcstore.model.Placement;
+import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -17,6 +18,7 @@ import io.arcstore.node.state.WriteResolver;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,13 +33,22 @@ public final class WriteService {
     /** How long a write waits for a transfer of the leadership, a transaction, or an order that the arc is about to apply. */
     private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long UNSEAL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final NodeContext context;
     private final ReplicaSet replicas;
     private final Refusals refusals;
     private final TransactionGroups groups;
     private final KeyAdmission keyAdmission;
+    private final UnsealRequester unsealer;
 
-    public WriteService(NodeContext context, ReplicaSet replicas) {
+    /** Starts to remove the seals of the arc {@code arcId}, in which a put waits at {@code position}. */
+    public interface UnsealRequester {
+        void requestUnsealing(long arcId, Position root, Position position);
+    }
+
+    public WriteService(NodeContext context, ReplicaSet replicas, UnsealRequester unsealer) {
+        this.unsealer = unsealer;
         this.context = context;
         this.replicas = replicas;
         this.groups = new TransactionGroups(context.scheduler());
@@ -111,6 +122,8 @@ public final class WriteService {
                                 + " unexpired idempotency keys, and has no memory for more");
             } else if (write.isCrossArc()) {
                 groups.addCandidate(replica, this);
+            } else if (machine.findSealedPut(write) != null) {
+                awaitUnsealing(machine);
             } else {
                 Request.Write resolved = WriteResolver.resolveWrite(
                         write, machine, replica.getRaft().getLog(), context.store());
@@ -148,6 +161,21 @@ public final class WriteService {
                         "arc " + write.arcId() + " is busy with a transaction or a change of its placement");
             } else {
                 replica.await(() -> !mustWait(), deadlineNanos, this::admit);
+            }
+        }
+
+        private void awaitUnsealing(ArcStateMachine machine) {
+            if (context.getNanos() - deadlineNanos >= 0) {
+                refuse(
+                        ErrorCode.UNAVAILABLE,
+                        "arc " + write.arcId() + " waits for the first piece of its root to remove a seal");
+            } else {
+                unsealer.requestUnsealing(
+                        write.arcId(), write.root(), Objects.requireNonNull(machine.findSealedPut(write)));
+                replica.await(
+                        () -> machine.findSealedPut(write) == null,
+                        context.getNanos() + UNSEAL_RETRY_NANOS,
+                        this::admit);
             }
         }
 

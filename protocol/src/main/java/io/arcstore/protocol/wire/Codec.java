@@ -57,6 +57,16 @@ public final class Codec<T> {
         return readWhole(Unpooled.wrappedBuffer(bytes));
     }
 
+    /** Decodes the value at the start of {@code bytes}. */
+    public Prefix<T> decodePrefix(byte[] bytes) {
+        ByteBuf input = Unpooled.wrappedBuffer(bytes);
+        return new Prefix<>(read(input), ByteBufUtil.getBytes(input));
+    }
+
+    /** A decoded value, and the bytes after it. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Prefix<T>(T value, byte[] suffix) {}
+
     /** Appends {@code value} to {@code output}. */
     public void write(T value, ByteBuf output) {
         root.get().write(value, output);

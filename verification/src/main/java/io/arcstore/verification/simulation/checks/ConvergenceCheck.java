@@ -6,6 +6,8 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Seals;
 import io.arcstore.verification.history.ObservedDocument;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.DocumentTable;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ConvergenceCheck {
     private final SimulatedCluster cluster;
 
-    private record ReplicaContent(ArcState state, List<ObservedDocument> documents) {}
+    private record ReplicaContent(ArcState state, Seals seals, List<ObservedDocument> documents) {}
 
     ConvergenceCheck(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -62,8 +64,10 @@ final class ConvergenceCheck {
     }
 
     private ReplicaContent readContent(String nodeId, Arc arc) {
+        ArcStateMachine machine = Objects.requireNonNull(getReplica(nodeId, arc).findMachine());
         return new ReplicaContent(
-                Objects.requireNonNull(getReplica(nodeId, arc).findMachine()).getState(),
+                machine.getState(),
+                machine.getSeals(),
                 getDocuments(nodeId)
                         .getDocuments(arc.extent().getLane(), arc.extent().interval())
                         .stream()

@@ -24,7 +24,9 @@ enum PlantedBug implements Runnable {
     IGNORE_EVICTION_FLOOR,
     KEEP_DOCUMENTS_AFTER_MOVE,
     READ_THROUGH_TRANSACTION_LOCK,
-    SKIP_CROSS_ARC_VALIDATION;
+    SKIP_CROSS_ARC_VALIDATION,
+    SKIP_SEAL_CHECK,
+    LOSE_SEALS_IN_SNAPSHOT;
 
     List<CodeChange> getChanges() {
         return switch (this) {
@@ -56,6 +58,8 @@ enum PlantedBug implements Runnable {
             case KEEP_DOCUMENTS_AFTER_MOVE -> List.of(replaceCalls("node.state.ArcStateMachine", "deleteDocuments", 0));
             case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("node.crossarc.ReadAttempt", "lastVersion", 0L));
+            case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
+            case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotInstaller", "loadSeals", 0));
         };
     }
 
@@ -75,6 +79,7 @@ enum PlantedBug implements Runnable {
             case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
             case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
             case RESUME_AROUND_PEER -> "P5";
+            case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT -> "the last order";
             case APPLY_RETRY_TWICE -> "the version of the retry";
             case IGNORE_EVICTION_FLOOR -> "expected: OUTCOME_UNKNOWN";
         };
@@ -118,6 +123,8 @@ enum PlantedBug implements Runnable {
                 runScript(new SplitTest(), SplitTest::batchAcrossPiecesIsNeverHalfVisible);
             case SKIP_CROSS_ARC_VALIDATION ->
                 runScript(new SplitTest(), SplitTest::readAcrossPiecesNeverShowsALaterWriteWithoutAnEarlierOne);
+            case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT ->
+                runScript(new SealTest(), test -> test.putIntoASealedPieceIsVisibleToTheNextRead(SealTest.Change.MOVE));
         }
     }
 

@@ -65,6 +65,8 @@ abstract class Scenario {
     /** Every root that the script writes. */
     final List<String> roots = new ArrayList<>(List.of(ROOT));
 
+    int messagesUntilCrash;
+
     private final List<Runnable> repairs = new ArrayList<>();
 
     Scenario() {
@@ -187,6 +189,20 @@ abstract class Scenario {
 
     final void awaitLeader(long arcId, String nodeId) {
         cluster.waitUntil(nodeId + " leads arc " + arcId, () -> nodeId.equals(inspector.findLeader(arcId)));
+    }
+
+    /** Restarts {@code nodeIds} whenever a consensus message decrements {@link #messagesUntilCrash} to 0. */
+    final void restartAtCountedMessage(List<String> nodeIds) {
+        cluster.getNetwork().addObserver(envelope -> {
+            if (envelope.carries(PeerMessage.Consensus.class) && --messagesUntilCrash == 0) {
+                cluster.getEnvironment().events().schedule(0, () -> restartNodes(nodeIds));
+            }
+        });
+        enableUntilHealed(_ -> messagesUntilCrash = 0);
+    }
+
+    static boolean hasCall(Envelope envelope, Class<?> requestType) {
+        return envelope.message() instanceof PeerMessage.Call call && requestType.isInstance(call.request());
     }
 
     final EventLoop getLoop(String nodeId) {

@@ -4,7 +4,6 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
@@ -12,7 +11,6 @@ import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
-import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -25,8 +23,6 @@ class SplitTest extends Scenario {
 
     private static final List<SubringQuery> BOTH_DOCUMENTS =
             List.of(SubringQuery.ofDocument(BILLING), SubringQuery.ofDocument(PROFILE));
-
-    private int messagesUntilCrash;
 
     @Test
     void followerDoesNotVoteInAChildArcBeforeItAppliesTheSplit() {
@@ -144,18 +140,5 @@ class SplitTest extends Scenario {
 
     private Reply<Long> putBothDocuments(String value) {
         return client.write(List.of(Mutation.put(BILLING, value), Mutation.put(PROFILE, value)));
-    }
-
-    private void restartAtCountedMessage(List<String> nodeIds) {
-        cluster.getNetwork().addObserver(envelope -> {
-            if (envelope.carries(PeerMessage.Consensus.class) && --messagesUntilCrash == 0) {
-                cluster.getEnvironment().events().schedule(0, () -> restartNodes(nodeIds));
-            }
-        });
-        enableUntilHealed(_ -> messagesUntilCrash = 0);
-    }
-
-    private static boolean hasCall(Envelope envelope, Class<?> requestType) {
-        return envelope.message() instanceof PeerMessage.Call call && requestType.isInstance(call.request());
     }
 }

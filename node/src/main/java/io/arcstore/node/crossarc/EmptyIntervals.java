@@ -1,0 +1,104 @@
+package io.arcstore.node.crossarc;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Seals;
+import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's cache of the scans that found nothing in a piece. It asks the piece to seal an interval that stays
+ * empty, after which reads skip it; see {@link Seals}.
+ */
+final class EmptyIntervals {
+    /** Beyond this, the least recently used entry is dropped. */
+    private static final int MAX_ENTRIES = 4096;
+
+    /** The delay doubles with each request, because a seal costs the next put into its interval a transaction. */
+    private static final long MIN_SEAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long MAX_SEAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Scheduler scheduler;
+    private final PieceRouter router;
+    private final SequencedMap<PieceInterval, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** The part of a scan that lies in one piece. */
+    record PieceInterval(Extent extent, Interval interval) {
+        static PieceInterval of(Arc piece, Scan scan) {
+            return new PieceInterval(
+                    piece.extent(), scan.interval().intersect(piece.extent().interval()));
+        }
+    }
+
+    private final class Entry {
+        long delayNanos = MIN_SEAL_DELAY_NANOS;
+        long nextRequestNanos = scheduler.getNanos() + MIN_SEAL_DELAY_NANOS;
+
+        @Nullable
+        Long sealIndex;
+    }
+
+    EmptyIntervals(Scheduler scheduler, PieceRouter router) {
+        this.scheduler = scheduler;
+        this.router = router;
+    }
+
+    boolean wasEmpty(PieceInterval key) {
+        return entries.containsKey(key);
+    }
+
+    /** Returns null if no seal is known. Otherwise the seal holds until the home arc decides a transaction above this index. */
+    @Nullable
+    Long findSealIndex(PieceInterval key) {
+        Entry entry = entries.get(key);
+        return entry == null ? null : entry.sealIndex;
+    }
+
+    /** Records an empty scan, and requests a seal when that is due. {@code home} is the local replica of the home arc. */
+    void addEmptyScan(ArcReplica home, Position root, long pieceId, PieceInterval key) {
+        Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
+        if (entries.size() > MAX_ENTRIES) {
+            entries.pollFirstEntry();
+        }
+        ArcStateMachine machine = home.findMachine();
+        if (scheduler.getNanos() - entry.nextRequestNanos < 0
+                || key.extent().contains(root)
+                || machine == null
+                || !machine.getArc().extent().contains(root)) {
+            return;
+        }
+        entry.delayNanos = Math.min(2 * entry.delayNanos, MAX_SEAL_DELAY_NANOS);
+        entry.nextRequestNanos = scheduler.getNanos() + entry.delayNanos;
+        // The transaction that removes the seal prepares after the seal, so it is decided after this moment.
+        long homeIndex = machine.getAppliedIndex();
+        PieceRequest request = new PieceRequest.SealPiece(pieceId, key.extent(), root, key.interval());
+        router.callPieces(root, List.of(request), responses -> {
+            if (responses.getFirst() instanceof Response.Done) {
+                entry.sealIndex = homeIndex;
+            }
+        });
+    }
+
+    void removeSeal(PieceInterval key) {
+        Entry entry = entries.get(key);
+        if (entry != null) {
+            entry.sealIndex = null;
+        }
+    }
+
+    void removeInterval(PieceInterval key) {
+        entries.remove(key);
+    }
+}
