@@ -75,7 +75,7 @@ abstract class ArcCall extends Call {
         lastArc = arc;
         Peer peer = selection.selectPeer(this, context.table().getRoute(arc), nowNanos);
         if (peer != null) {
-            if (isFirstAttempt && peer.queue.isTooLong(this, nowNanos)) {
+            if (isFirstAttempt && peer.queue.isTooLong(getTimeoutNanos(), nowNanos)) {
                 complete(
                         arc,
                         Response.Refusal.of(

@@ -52,4 +52,8 @@ abstract class Call {
         }
         return null;
     }
+
+    final long getTimeoutNanos() {
+        return deadlineNanos - startNanos;
+    }
 }

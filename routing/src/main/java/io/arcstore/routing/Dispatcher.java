@@ -174,7 +174,7 @@ final class Dispatcher {
         if (isClosed) {
             call.onAbort("before the client was closed");
         } else if (nowNanos >= call.deadlineNanos) {
-            call.onAbort("within " + TimeUnit.NANOSECONDS.toMillis(call.deadlineNanos - call.startNanos) + " ms");
+            call.onAbort("within " + TimeUnit.NANOSECONDS.toMillis(call.getTimeoutNanos()) + " ms");
         } else {
             long wakeNanos = Math.min(call.advance(nowNanos), call.deadlineNanos);
             if (!call.isFinished) {

@@ -50,7 +50,9 @@ final class HedgedSelection extends OwnerSelection {
             late.markSlow(nowNanos, delayNanos);
         }
         Peer other = selectHealthiest(call, route, nowNanos);
-        if (other == null || other.queue.isTooLong(call, nowNanos) || !(other.queue.isShort() || late.isSilent())) {
+        if (other == null
+                || other.queue.isTooLong(call.getTimeoutNanos(), nowNanos)
+                || !(other.queue.isShort() || late.isSilent())) {
             return null;
         }
         boolean isHealthier = !other.isSlow() || (late.isSilent() && !other.isSilent());

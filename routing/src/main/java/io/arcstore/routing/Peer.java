@@ -84,7 +84,7 @@ final class Peer {
         if (isSilent) {
             return Long.MAX_VALUE;
         }
-        return queue.isTooLong(call, nowNanos) ? MAX_PENALTY_NANOS + 1 : isSlow ? penaltyNanos : 0;
+        return queue.isTooLong(call.getTimeoutNanos(), nowNanos) ? MAX_PENALTY_NANOS + 1 : isSlow ? penaltyNanos : 0;
     }
 
     boolean isDown() {

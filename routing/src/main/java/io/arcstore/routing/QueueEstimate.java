@@ -79,7 +79,7 @@ final class QueueEstimate {
         return pendingCount < ALWAYS_ADMITTED_ATTEMPTS;
     }
 
-    boolean isTooLong(Call call, long nowNanos) {
+    boolean isTooLong(long timeoutNanos, long nowNanos) {
         if (isShort()) {
             return false;
         }
@@ -90,8 +90,7 @@ final class QueueEstimate {
             return false;
         }
         boolean isOverloaded = nowNanos - delayedSinceNanos >= OVERLOAD_DETECTION_NANOS;
-        long maxWaitNanos = (call.deadlineNanos - call.startNanos)
-                / (isOverloaded ? TIMEOUT_PER_MAX_OVERLOADED_WAIT : TIMEOUT_PER_MAX_WAIT);
+        long maxWaitNanos = timeoutNanos / (isOverloaded ? TIMEOUT_PER_MAX_OVERLOADED_WAIT : TIMEOUT_PER_MAX_WAIT);
         return pendingCount > answersPerNano * maxWaitNanos;
     }
 

@@ -24,6 +24,7 @@ class OverloadTest {
     private final Set<ErrorCode> errorCodes = EnumSet.noneOf(ErrorCode.class);
     private int successCount;
     private int nodeRefusalCount;
+    private long serviceNanos = SERVICE_NANOS;
     private long maxWaitNanos = Long.MAX_VALUE;
 
     @ParameterizedTest
@@ -63,6 +64,40 @@ class OverloadTest {
         assertThat(successCount).isEqualTo(1101);
     }
 
+    @Test
+    void theBacklogOfTwoPausesOfTheNodesIsServed() {
+        serviceNanos = SERVICE_NANOS / 20;
+        offerLoad(14, 500);
+        for (int pauseIndex = 0; pauseIndex < 2; pauseIndex++) {
+            RouterFixture.OWNERS.forEach(node -> busyUntilNanos.put(node, getStartNanos(node) + 400 * SERVICE_NANOS));
+            offerLoad(14, 20);
+        }
+        offerLoad(14, 3460);
+        offerLoad(0, 1000);
+
+        assertThat(errorCodes).isEmpty();
+        assertThat(successCount).isEqualTo(14 * 4000);
+    }
+
+    @Test
+    void oneRefusalByANodeCausesNoneWhileItsQueueDrains() {
+        QueueEstimate queue = new QueueEstimate();
+        for (int index = 0; index < 1000; index++) {
+            queue.addAttempt();
+        }
+        queue.recordOverload(300, 0);
+        assertThat(queue.isTooLong(RouterFixture.TIMEOUT_NANOS, 0)).isTrue();
+
+        for (int index = 0; index < 3; index++) {
+            queue.removeAttempt();
+        }
+        assertThat(queue.isTooLong(RouterFixture.TIMEOUT_NANOS, 0)).isFalse();
+    }
+
+    private long getStartNanos(String node) {
+        return Math.max(fixture.getNanos(), busyUntilNanos.getOrDefault(node, 0L));
+    }
+
     private void resetCounts() {
         successCount = 0;
         errorCodes.clear();
@@ -86,8 +121,7 @@ class OverloadTest {
         }
         while (!fixture.sent.isEmpty()) {
             Sent request = fixture.sent.remove();
-            long endNanos =
-                    Math.max(fixture.getNanos(), busyUntilNanos.getOrDefault(request.node(), 0L)) + SERVICE_NANOS;
+            long endNanos = getStartNanos(request.node()) + serviceNanos;
             if (endNanos - fixture.getNanos() > maxWaitNanos) {
                 nodeRefusalCount++;
                 fixture.router.onResponse(request.callId(), Response.Refusal.of(ErrorCode.OVERLOADED, "full"));

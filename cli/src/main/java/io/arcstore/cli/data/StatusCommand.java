@@ -41,6 +41,10 @@ public final class StatusCommand extends ClientCommand {
                 .collect(Collectors.groupingBy(
                         nodeIds -> String.join(", ", nodeIds), TreeMap::new, Collectors.counting()))
                 .forEach((nodeIds, arcCount) -> lines.add("Unavailable: " + arcCount + " arcs wait for " + nodeIds));
+        if (!summary.arcsAwaitingController().isEmpty()) {
+            lines.add("Unavailable: " + summary.arcsAwaitingController().size()
+                    + " arcs wait for the controller, which has no leader, to confirm their restarted owners");
+        }
         Table table = new Table(
                 "NODE",
                 "ADDRESS",

@@ -24,10 +24,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +42,9 @@ public final class ReplicaSet {
     private final ReplicaEnvironment environment;
     private final Long2ObjectLinkedOpenHashMap<ArcReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
     private final Deque<ArcReplica> dirtyReplicas = new ArrayDeque<>();
+    private final UnclaimedLogs unclaimedLogs = new UnclaimedLogs();
     private final DeferredTask tickTask;
     private List<ArcReplica> tickingReplicas = new ArrayList<>();
-    /** Stored logs without a stored state. Some belong to the pieces of a split that is about to be replayed. */
-    private Map<Long, RaftLog> unclaimedLogs = new LinkedHashMap<>();
-
     private List<String> lostNodes = List.of();
     private long lostNodesDeadlineNanos;
 
@@ -61,7 +56,7 @@ public final class ReplicaSet {
 
     /** Opens the stored replicas. Each is a new instance, and so has no vote until the others admit it. */
     public void load(StoredMetadata metadata) {
-        unclaimedLogs = context.log().replay();
+        unclaimedLogs.addLogs(context.log().replay());
         for (byte[] value : metadata.getValues(MetadataKind.ARC_STATE)) {
             Codec.Prefix<ArcState> stored = Codec.of(ArcState.class).decodePrefix(value);
             ArcState state = stored.value();
@@ -82,10 +77,11 @@ public final class ReplicaSet {
     /** Starts a replica on a state that is in the store, with its stored log if there is one. */
     public ArcReplica addReplica(ArcStateMachine machine, long token) {
         ArcState state = machine.getState();
-        RaftLog log =
-                Objects.requireNonNullElseGet(unclaimedLogs.remove(state.arc().id()), RaftLog::new);
+        RaftLog log = unclaimedLogs.claimLog(state.arc().id());
         log.attachToState(state.appliedIndex(), state.appliedTerm(), state.membership());
-        return register(new ArcReplica(state.arc().id(), token, log, machine, this, context));
+        ArcReplica replica = new ArcReplica(state.arc().id(), token, log, machine, this, context);
+        unclaimedLogs.trackReplay(replica);
+        return register(replica);
     }
 
     public @Nullable ArcReplica find(long arcId) {
@@ -197,9 +193,7 @@ public final class ReplicaSet {
     /** Bounds the log on disk, and deletes replicas that are no longer placed here. */
     public void runMaintenance() {
         deleteUnplacedReplicas();
-        if (replicas.values().stream().allMatch(ArcReplica::isApplied)) {
-            unclaimedLogs.clear();
-        }
+        unclaimedLogs.discardIfReplayed();
         if (unclaimedLogs.isEmpty()
                 && context.log().isCheckpointDue(context.options().checkpointBytes())) {
             context.counters().increment(Counter.CHECKPOINTS);

@@ -57,7 +57,7 @@ final class ClientSession implements Session {
         this.connection = connection;
         this.shared = shared;
         this.account = shared.requestBudget().createAccount();
-        this.queue = shared.requestScheduler().createQueue();
+        this.queue = shared.requestScheduler().createQueue(connection::setReading);
     }
 
     @Override
@@ -114,9 +114,7 @@ final class ClientSession implements Session {
 
     @Override
     public void onUnsentBytesChanged() {
-        boolean isBlocked = connection.isClosed() || isBehind();
-        connection.setReading(!isBlocked);
-        queue.setBlocked(isBlocked);
+        queue.setBlocked(connection.isClosed() || isBehind());
     }
 
     @Override

@@ -22,6 +22,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
@@ -40,6 +41,8 @@ public final class NodeNetwork {
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Each budget admits at least one frame of the largest size. */
     private static final long MIN_BUDGET_BYTES = 32 << 20;
+    /** Without it, the kernel takes megabytes for a client that has stopped reading. Bytes in flight do not count. */
+    private static final long MAX_CLIENT_SOCKET_UNSENT_BYTES = 512 << 10;
 
     private final NodeLoop loop;
     private final Member self;
@@ -163,6 +166,7 @@ public final class NodeNetwork {
                 case Hello.Client client -> {
                     ClientAuthorizer authorizer =
                             new ClientAuthorizer(client.token(), credentials.rootToken(), getNode()::getTopology);
+                    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_CLIENT_SOCKET_UNSENT_BYTES);
                     connection.establish(new ClientSession(connection, clients, authorizer), clients.outputBudget());
                 }
                 case Hello.Peer peer -> {

@@ -13,7 +13,10 @@ import java.util.concurrent.TimeUnit;
  * use no slot, so both kinds are refused in equal proportion.
  *
  * <p>The backlog of a stall drains, and is served late. A queue that does not become empty indicates an overload, and gets
- * a shorter wait limit. See journal/node-overload.md.
+ * a shorter wait limit.
+ *
+ * <p>A connection is read only while its queue has not doubled within a period. Most of a flood therefore stays in the socket,
+ * at no cost, until it is known whether its client reads the responses. See journal/node-overload.md.
  */
 final class RequestScheduler {
     static final int MAX_ACTIVE_READS = 512;
@@ -21,9 +24,12 @@ final class RequestScheduler {
     /** A queue is overloaded once it has not been empty for this long. */
     private static final long OVERLOAD_DETECTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final long MAX_OVERLOADED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_OVERLOADED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** While reads wait, the active ones stop counting this often, so that an unavailable arc cannot block the others. */
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A connection with fewer waiting requests than this is read. */
+    private static final int MIN_INPUT_LIMIT = 512;
 
     private final Scheduler scheduler;
     /** Each queue with a request is either here or in {@link #blockedQueues}. */
@@ -46,13 +52,22 @@ final class RequestScheduler {
         void refuse();
     }
 
+    /** Starts and stops the reading of one connection. */
+    interface InputSwitch {
+        void setReading(boolean isAllowed);
+    }
+
     /** The waiting requests of one connection. The {@link RequestBudget} bounds their number. */
     final class ConnectionQueue {
         private final Queue<WaitingRequest> requests = new ArrayDeque<>();
+        private final InputSwitch input;
         private long nonEmptySinceNanos;
+        private int inputLimit = MIN_INPUT_LIMIT;
         private boolean isBlocked;
 
-        private ConnectionQueue() {}
+        private ConnectionQueue(InputSwitch input) {
+            this.input = input;
+        }
 
         void submitRequest(WaitingRequest request) {
             if (requests.isEmpty()) {
@@ -65,6 +80,7 @@ final class RequestScheduler {
                 schedulePeriodEnd();
             }
             requests.add(request);
+            updateInput();
         }
 
         /** While {@code isNowBlocked}, the client would not receive a result, so none of its requests is started. */
@@ -74,6 +90,25 @@ final class RequestScheduler {
                 deferDispatch();
             }
             isBlocked = isNowBlocked;
+            updateInput();
+        }
+
+        private WaitingRequest removeOldest() {
+            WaitingRequest request = requests.remove();
+            if (requests.isEmpty()) {
+                inputLimit = MIN_INPUT_LIMIT;
+            }
+            updateInput();
+            return request;
+        }
+
+        private void renewInputLimit() {
+            inputLimit = Math.max(MIN_INPUT_LIMIT, 2 * requests.size());
+            updateInput();
+        }
+
+        private void updateInput() {
+            input.setReading(!isBlocked && requests.size() < inputLimit);
         }
 
         private boolean isOldestExpired(long nowNanos) {
@@ -97,8 +132,8 @@ final class RequestScheduler {
         this.scheduler = scheduler;
     }
 
-    ConnectionQueue createQueue() {
-        return new ConnectionQueue();
+    ConnectionQueue createQueue(InputSwitch input) {
+        return new ConnectionQueue(input);
     }
 
     private void startRequest(WaitingRequest request) {
@@ -128,7 +163,7 @@ final class RequestScheduler {
                 blockedQueues.add(queue);
                 continue;
             }
-            WaitingRequest request = queue.requests.remove();
+            WaitingRequest request = queue.removeOldest();
             if (!queue.requests.isEmpty()) {
                 readyQueues.add(queue);
             }
@@ -154,6 +189,7 @@ final class RequestScheduler {
         // The dispatch refuses the expired requests of the blocked queues, which releases their budget.
         readyQueues.addAll(blockedQueues);
         blockedQueues.clear();
+        readyQueues.forEach(ConnectionQueue::renewInputLimit);
         dispatchRequests();
         schedulePeriodEnd();
     }

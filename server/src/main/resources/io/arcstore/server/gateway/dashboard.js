@@ -159,6 +159,10 @@ function renderZones() {
 function renderBlockers() {
   const awaitedNodes = [...Map.groupBy(cluster.waiting_arcs, arc => arc.awaited_nodes.join(', '))]
     .map(([node, arcs]) => ({node, reason: `needed by ${arcs.length} arcs that cannot elect a leader`}));
+  const restartedArcCount = cluster.arcs_awaiting_controller.length;
+  if (restartedArcCount > 0) {
+    awaitedNodes.push({node: 'controller', reason: `has no leader, and is needed by ${restartedArcCount} restarted arcs`});
+  }
   renderTable(
     'blockers',
     [{title: 'Node', getValue: blocker => blocker.node}, {title: 'Reason', getValue: blocker => blocker.reason}],

@@ -1,10 +1,12 @@
 package io.arcstore.server.net;
 
+import static io.arcstore.server.TestNode.TIMEOUT;
+import static io.arcstore.server.TestNode.TOKEN;
+import static io.arcstore.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.client.Addresses;
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
@@ -23,8 +25,7 @@ import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.protocol.wire.ResponseFrame;
 import io.arcstore.routing.Operation;
-import io.arcstore.server.NodeRunner;
-import io.arcstore.server.security.NodeCredentials;
+import io.arcstore.server.TestNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
@@ -32,23 +33,17 @@ import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -62,47 +57,26 @@ import org.junit.jupiter.api.io.TempDir;
 /** Drives one node in this process over raw sockets, with input that the client never sends. */
 @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeNetworkTest {
-    private static final String TOKEN = "the-root-token-of-the-test";
-    private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final byte[] LARGE_DOCUMENT = ('"' + "x".repeat(1 << 20) + '"').getBytes(StandardCharsets.UTF_8);
 
     private final List<Socket> sockets = new ArrayList<>();
     private String address;
-    private NodeRunner runner;
-    private FutureTask<Boolean> termination;
+    private TestNode node;
     private ArcstoreClient client;
     private Member member;
 
     @BeforeEach
     void startNode(@TempDir Path directory) throws IOException {
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + free.getLocalPort();
-        }
+        address = TestNode.findFreeAddress();
         member = new Member("n1", address, "z1", "m1", 1, false);
-        runner = new NodeRunner(new NodeConfiguration(
-                member,
-                Addresses.resolveAddress(address),
-                directory,
-                List.of(),
-                new NodeCredentials(TOKEN, null),
-                256 << 20));
-        termination = new FutureTask<>(() -> {
-            runner.runNode();
-            return true;
-        });
-        new Thread(termination).start();
-        client = ArcstoreClient.open(ClientOptions.of(List.of(address), TOKEN)
-                .withReadTimeout(TIMEOUT)
-                .withWriteTimeout(TIMEOUT));
-        waitUntil(() -> client.callNode(address, new Request.GetNodeStatus(), TIMEOUT) instanceof Response.NodeStatus);
+        node = new TestNode(member, directory, List.of());
+        client = node.getClient();
     }
 
     @AfterEach
     void stopNode() throws Exception {
         closeSockets();
-        client.close();
-        runner.requestStop();
-        termination.get();
+        node.stopNode();
     }
 
     @Test
@@ -278,12 +252,5 @@ class NodeNetworkTest {
     private static <T> T readFrame(Socket socket, Codec<T> codec) throws IOException {
         DataInputStream input = new DataInputStream(socket.getInputStream());
         return codec.decode(input.readNBytes(input.readInt()));
-    }
-
-    /** The timeout of the test interrupts the thread. */
-    private static void waitUntil(BooleanSupplier condition) {
-        while (!condition.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
-        }
     }
 }

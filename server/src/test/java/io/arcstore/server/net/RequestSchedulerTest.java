@@ -17,6 +17,7 @@ class RequestSchedulerTest {
     private final ManualScheduler loop = new ManualScheduler();
     private final Queue<Runnable> activeReads = new ArrayDeque<>();
     private final Map<String, RequestScheduler.ConnectionQueue> queues = new HashMap<>();
+    private final Map<String, Boolean> isReading = new HashMap<>();
     private final List<String> events = new ArrayList<>();
     private final RequestScheduler scheduler = new RequestScheduler(loop);
 
@@ -87,6 +88,24 @@ class RequestSchedulerTest {
     }
 
     @Test
+    void aFloodingConnectionIsReadOnlyUntilItsQueueHasDoubled() {
+        submitRequests("flooding", 4 * MAX_ACTIVE_READS);
+        submitRequests("quiet", 1);
+        assertThat(isReading).containsEntry("flooding", false).containsEntry("quiet", true);
+
+        loop.advanceMillis(100);
+        assertThat(isReading).containsEntry("flooding", true);
+        submitRequests("flooding", 5 * MAX_ACTIVE_READS);
+        assertThat(isReading).containsEntry("flooding", false);
+        answerReads(activeReads.size());
+        assertThat(isReading).containsEntry("flooding", true);
+
+        getQueue("flooding").setBlocked(true);
+        loop.advanceMillis(2000);
+        assertThat(isReading).containsEntry("flooding", false);
+    }
+
+    @Test
     void aBlockedConnectionDelaysNoOtherAndIsServedOnceItReads() {
         submitRequests("stalled", 2);
         getQueue("stalled").setBlocked(true);
@@ -130,7 +149,8 @@ class RequestSchedulerTest {
     }
 
     private RequestScheduler.ConnectionQueue getQueue(String connection) {
-        return queues.computeIfAbsent(connection, _ -> scheduler.createQueue());
+        return queues.computeIfAbsent(
+                connection, _ -> scheduler.createQueue(isAllowed -> isReading.put(connection, isAllowed)));
     }
 
     private void submitRequests(String connection, int count) {

@@ -76,7 +76,11 @@ public final class ResultFields {
                 .addObjects(
                         "waiting_arcs",
                         summary.awaitedNodesByArc().entrySet(),
-                        arc -> writer.addLong("id", arc.getKey()).addStrings("awaited_nodes", arc.getValue()));
+                        arc -> writer.addLong("id", arc.getKey()).addStrings("awaited_nodes", arc.getValue()))
+                .addObjects(
+                        "arcs_awaiting_controller",
+                        summary.arcsAwaitingController(),
+                        arcId -> writer.addLong("id", arcId));
     }
 
     private static JsonWriter addRoot(JsonWriter writer, ClusterStatus status, Position root) {

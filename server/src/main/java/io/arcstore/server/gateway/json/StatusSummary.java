@@ -14,16 +14,22 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * What follows from the reports of all nodes together.
  *
  * @param awaitedNodesByArc for each arc that cannot elect a leader, the unreachable nodes that it waits for
+ * @param arcsAwaitingController the arcs whose owners are all reachable, but which cannot recover from their restarts until
+ *     the controller has a leader
  * @param resumeBlockers the nodes that would make a resume fail; empty unless the cluster is draining
  */
 public record StatusSummary(
-        Backlog backlog, Map<Long, Set<String>> awaitedNodesByArc, List<ControllerResponse.Blocker> resumeBlockers) {
+        Backlog backlog,
+        Map<Long, Set<String>> awaitedNodesByArc,
+        List<Long> arcsAwaitingController,
+        List<ControllerResponse.Blocker> resumeBlockers) {
     public static StatusSummary compute(ClusterStatus status) {
         List<Response.NodeStatus> statuses = status.nodes().stream()
                 .map(NodeReport::status)
@@ -40,6 +46,7 @@ public record StatusSummary(
         return new StatusSummary(
                 backlog,
                 awaitedNodes,
+                findArcsAwaitingController(statuses),
                 status.isDraining()
                         ? ResumeBlockers.findNodeBlockers(status.topology(), statuses, backlog)
                         : List.of());
@@ -61,6 +68,33 @@ public record StatusSummary(
                 .filter(replica -> !replica.isVoter()
                         && replica.arc().owners().contains(node.member().id()))
                 .count();
+    }
+
+    private static List<Long> findArcsAwaitingController(List<Response.NodeStatus> statuses) {
+        Map<Long, List<ReplicaStatus>> replicasByArc = statuses.stream()
+                .flatMap(node -> node.replicas().stream())
+                .collect(Collectors.groupingBy(replica -> replica.arc().id(), TreeMap::new, Collectors.toList()));
+        boolean hasController = replicasByArc.getOrDefault(Arc.CONTROLLER_ID, List.of()).stream()
+                .anyMatch(replica -> isMajority(replica.liveVoters().size(), replica.arc()));
+        return hasController
+                ? List.of()
+                : replicasByArc.entrySet().stream()
+                        .filter(arc -> arc.getKey() != Arc.CONTROLLER_ID && needsController(arc.getValue()))
+                        .map(Map.Entry::getKey)
+                        .toList();
+    }
+
+    private static boolean needsController(List<ReplicaStatus> replicas) {
+        Arc arc = replicas.getFirst().arc();
+        return replicas.size() >= arc.owners().size()
+                && replicas.stream()
+                        .allMatch(replica -> replica.awaitedNodes().isEmpty()
+                                && replica.liveVoters().isEmpty())
+                && !isMajority(replicas.stream().filter(ReplicaStatus::isVoter).count(), arc);
+    }
+
+    private static boolean isMajority(long nodeCount, Arc arc) {
+        return 2 * nodeCount > arc.owners().size();
     }
 
     private static Stream<ReplicaStatus> streamDataReplicas(NodeReport node) {

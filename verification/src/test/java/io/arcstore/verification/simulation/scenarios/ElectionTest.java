@@ -4,12 +4,15 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.NodeReport;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.RaftMessage;
+import io.arcstore.server.gateway.json.StatusSummary;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import java.util.Objects;
@@ -113,5 +116,32 @@ class ElectionTest extends Scenario {
             cluster.getNode("n3").start();
         }
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    @Test
+    void statusNamesTheArcsThatWaitForTheController() {
+        OTHER_NODES.forEach(nodeId -> cluster.getNode(nodeId).kill());
+        restartNodes(List.of("n1"));
+        assertThat(findArcsAwaitingController()).isEmpty();
+
+        restartNodes(OWNERS);
+        assertThat(awaitErrorCode(client.get(PROFILE))).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(findArcsAwaitingController()).containsExactly(ARC_ID);
+
+        healCluster();
+        cluster.awaitHealthy();
+        assertThat(findArcsAwaitingController()).isEmpty();
+    }
+
+    private List<Long> findArcsAwaitingController() {
+        List<NodeReport> reports = cluster.getTopology().getCluster().members().stream()
+                .map(member -> new NodeReport(
+                        member,
+                        OWNERS.contains(member.id())
+                                ? cluster.getNode(member.id()).getProcess().getStatus()
+                                : null))
+                .toList();
+        return StatusSummary.compute(new ClusterStatus(cluster.getTopology(), reports))
+                .arcsAwaitingController();
     }
 }

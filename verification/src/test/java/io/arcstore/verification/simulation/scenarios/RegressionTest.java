@@ -11,7 +11,10 @@ import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -83,6 +86,33 @@ class RegressionTest extends Scenario {
         restartNodes(OWNERS, () -> cluster.getNode("n1").restoreDisk(DiskImage.EMPTY));
 
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    /** Each patch makes n2 read its slow store, so it is always behind its commit index. */
+    @Test
+    void logOfADeletedReplicaDoesNotPostponeCheckpointsUnderLoad() {
+        long pieceId = splitBefore(PROFILE);
+        moveArc(ARC_ID, OTHER_NODES);
+        checker.awaitConvergence();
+        Iterator<String> absentRoots = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "absent/" + index)
+                .filter(root -> inspector.getArc(root).id() == pieceId)
+                .iterator();
+        IntConsumer patchSender = count -> {
+            for (int index = 0; index < count; index++) {
+                client.write(List.of(Mutation.patch(absentRoots.next(), NEW_VALUE)));
+                cluster.runFor(2 * MILLISECOND);
+            }
+        };
+        getDisk("n2").getStore().flush(() -> {});
+        patchSender.accept(100);
+        getDisk("n2").dropAllUnsyncedWritesOnCrash();
+
+        restartNodes(List.of("n2"));
+        enableUntilHealed(isSlow -> getDisk("n2").setMaxLatency(isSlow ? 400 * MILLISECOND : 0));
+        patchSender.accept(1500);
+
+        assertThat(getCounter("n2", "checkpoints")).isPositive();
     }
 
     @Test

@@ -1,0 +1,63 @@
+package io.arcstore.server;
+
+import static io.arcstore.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.Member;
+import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 90, unit = TimeUnit.SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClusterJoinerTest {
+    private final List<TestNode> nodes = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stopNodes() throws Exception {
+        for (TestNode node : nodes) {
+            node.stopNode();
+        }
+    }
+
+    @Test
+    void anEmptyMemberRejoinsThroughItsPeersWhenEverySeedHasLeft() throws Exception {
+        List<Member> members = new ArrayList<>();
+        for (String nodeId : List.of("n1", "n2", "n3")) {
+            members.add(new Member(nodeId, TestNode.findFreeAddress(), "z1", nodeId, 1, false));
+            nodes.add(new TestNode(members.getLast(), directory.resolve(nodeId), List.of()));
+        }
+        Request initialization =
+                new Request.Initialize(InitialPlacement.create("test", ClusterSettings.DEFAULT, members));
+        nodes.forEach(node -> node.sendRequest(initialization).requireType(Response.Done.class));
+        ArcstoreClient client = nodes.getFirst().getClient();
+        client.put("users/1", new byte[] {'1'});
+        awaitCompleteReplicas(client);
+        List<String> departedSeeds = List.of(TestNode.findFreeAddress());
+
+        nodes.removeLast().stopNode();
+        nodes.add(new TestNode(members.getLast(), directory.resolve("empty"), departedSeeds));
+
+        awaitCompleteReplicas(client);
+        assertThat(nodes.getLast().getClient().get("users/1")).isPresent();
+    }
+
+    private static void awaitCompleteReplicas(ArcstoreClient client) {
+        waitUntil(() -> client.getStatus().nodes().stream()
+                .allMatch(node -> node.getUsage().documentCount() == 1
+                        && node.getReplicas().stream().allMatch(ReplicaStatus::isVoter)));
+    }
+}

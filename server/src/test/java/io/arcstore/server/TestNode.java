@@ -1,0 +1,80 @@
+package io.arcstore.server;
+
+import io.arcstore.client.Addresses;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.model.Member;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.server.net.NodeConfiguration;
+import io.arcstore.server.security.NodeCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** A node with real sockets and files in this process, and a client of it. */
+public final class TestNode {
+    public static final String TOKEN = "the-root-token-of-the-test";
+    public static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private final String address;
+    private final NodeRunner runner;
+    private final FutureTask<Boolean> termination;
+    private final ArcstoreClient client;
+
+    /** Starts the node, and waits until it answers. */
+    public TestNode(Member member, Path dataDirectory, List<String> seeds) {
+        address = member.address();
+        runner = new NodeRunner(new NodeConfiguration(
+                member,
+                Addresses.resolveAddress(address),
+                dataDirectory,
+                seeds,
+                new NodeCredentials(TOKEN, null),
+                256 << 20));
+        termination = new FutureTask<>(() -> {
+            runner.runNode();
+            return true;
+        });
+        new Thread(termination).start();
+        client = ArcstoreClient.open(ClientOptions.of(List.of(address), TOKEN)
+                .withReadTimeout(TIMEOUT)
+                .withWriteTimeout(TIMEOUT));
+        waitUntil(() -> sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus);
+    }
+
+    public static String findFreeAddress() throws IOException {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return "127.0.0.1:" + free.getLocalPort();
+        }
+    }
+
+    /** The timeout of the test interrupts the thread. */
+    public static void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+    }
+
+    public ArcstoreClient getClient() {
+        return client;
+    }
+
+    public Response sendRequest(Request request) {
+        return client.callNode(address, request, TIMEOUT);
+    }
+
+    public void stopNode() throws InterruptedException, ExecutionException {
+        client.close();
+        runner.requestStop();
+        termination.get();
+    }
+}
