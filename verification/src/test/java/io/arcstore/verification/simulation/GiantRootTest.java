@@ -136,7 +136,7 @@ class GiantRootTest {
     }
 
     @Test
-    void emptiedPiecesAreNotScannedAgainUntilTheyChange() {
+    void emptiedPiecesAreNotContactedAgainUntilTheyChange() {
         IntStream.range(0, 60).forEach(id -> client.put(ORDERS + "/" + id, "1").awaitValue());
         IntStream.range(1, 6)
                 .forEach(index -> cluster.getOperator()
@@ -144,23 +144,26 @@ class GiantRootTest {
                         .awaitValue());
         IntStream.range(5, 60).forEach(id -> client.delete(ORDERS + "/" + id).awaitValue());
         cluster.runFor(30 * SECOND);
-        assertThat(readLastOrder()).isEqualTo(ORDERS + "/4");
-        Set<Long> scannedArcIds = new TreeSet<>();
+        // Each coordinator needs two reads, and the first read may reach a former leader.
+        for (int count = 0; count < 3; count++) {
+            assertThat(readLastOrder()).isEqualTo(ORDERS + "/4");
+            cluster.runFor(SECOND);
+        }
+        Set<Long> contactedArcIds = new TreeSet<>();
         cluster.getNetwork().addObserver(envelope -> {
             if (envelope.message() instanceof PeerMessage.Call call
-                    && call.request() instanceof PieceRequest.ReadPiece read
-                    && !read.scans().isEmpty()) {
-                scannedArcIds.add(read.arcId());
+                    && call.request() instanceof PieceRequest.ReadPiece read) {
+                contactedArcIds.add(read.arcId());
             }
         });
         long emptiedArcId = cluster.getInspector().getArc(ORDERS + "/35").id();
 
         assertThat(readLastOrder()).isEqualTo(ORDERS + "/4");
-        assertThat(scannedArcIds).doesNotContain(emptiedArcId);
+        assertThat(contactedArcIds).doesNotContain(emptiedArcId);
 
         client.put(ORDERS + "/35", "1").awaitValue();
         assertThat(readLastOrder()).isEqualTo(ORDERS + "/35");
-        assertThat(scannedArcIds).contains(emptiedArcId);
+        assertThat(contactedArcIds).contains(emptiedArcId);
     }
 
     private String readLastOrder() {
