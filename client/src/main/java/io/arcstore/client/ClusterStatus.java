@@ -3,6 +3,7 @@ package io.arcstore.client;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.Response;
 import java.util.List;
 import java.util.Objects;
 
@@ -23,12 +24,11 @@ public record ClusterStatus(Topology topology, List<NodeReport> nodes, Controlle
 
     /** Returns the backlog of the reachable nodes. It is at least 1 for each pending move, split and member removal. */
     public long getBacklogRecords() {
-        return Backlog.compute(
-                        topology,
-                        nodes.stream()
-                                .map(NodeReport::status)
-                                .filter(Objects::nonNull)
-                                .toList())
-                .getTotalRecords();
+        return Backlog.compute(topology, getNodeStatuses()).getTotalRecords();
+    }
+
+    /** Returns the answers of the reachable nodes. */
+    public List<Response.NodeStatus> getNodeStatuses() {
+        return nodes.stream().map(NodeReport::status).filter(Objects::nonNull).toList();
     }
 }

@@ -22,24 +22,24 @@ public final class Topology {
     private final long[] arcIds;
 
     private final Placement[] placements;
-    private final Map<String, Member> members = new HashMap<>();
+    private final Map<String, Member> members;
     private volatile @Nullable ArcIndex arcIndex;
 
-    private Topology(TopologyDelta delta, ClusterState cluster, long[] previousIds, Placement[] previousPlacements) {
+    private Topology(
+            TopologyDelta delta,
+            ClusterState cluster,
+            Map<String, Member> members,
+            long[] previousIds,
+            Placement[] previousPlacements) {
         this.clusterId = delta.clusterId();
         this.epoch = delta.epoch();
         this.cluster = cluster;
+        this.members = members;
         this.arcIds = addArcIds(previousIds, delta.placements());
-        this.placements = new Placement[arcIds.length];
-        for (int index = 0, previousIndex = 0; previousIndex < previousIds.length; index++) {
-            if (arcIds[index] == previousIds[previousIndex]) {
-                placements[index] = previousPlacements[previousIndex++];
-            }
-        }
+        this.placements = copyPlacements(previousPlacements, previousIds, arcIds);
         for (Placement placement : delta.placements()) {
             placements[Arrays.binarySearch(arcIds, placement.arc().id())] = placement;
         }
-        cluster.members().forEach(member -> members.put(member.id(), member));
     }
 
     /** Creates a topology from a delta whose base epoch is 0. */
@@ -47,7 +47,7 @@ public final class Topology {
         if (whole.baseEpoch() != 0 || whole.cluster() == null) {
             throw new IllegalArgumentException("expected a whole topology, but baseEpoch is " + whole.baseEpoch());
         }
-        return new Topology(whole, whole.cluster(), new long[0], new Placement[0]);
+        return new Topology(whole, whole.cluster(), indexMembers(whole.cluster()), new long[0], new Placement[0]);
     }
 
     /** Returns whether {@code delta} belongs to this cluster, is newer than this topology and leaves no gap. */
@@ -60,7 +60,12 @@ public final class Topology {
             throw new IllegalArgumentException("cannot apply epochs " + delta.baseEpoch() + " to " + delta.epoch()
                     + " of cluster " + delta.clusterId() + " to epoch " + epoch + " of cluster " + clusterId);
         }
-        Topology next = new Topology(delta, Objects.requireNonNullElse(delta.cluster(), cluster), arcIds, placements);
+        Topology next = new Topology(
+                delta,
+                Objects.requireNonNullElse(delta.cluster(), cluster),
+                delta.cluster() == null ? members : indexMembers(delta.cluster()),
+                arcIds,
+                placements);
         ArcIndex index = arcIndex;
         if (index != null) {
             next.arcIndex = index.withArcs(
@@ -142,6 +147,26 @@ public final class Topology {
             arcIndex = index;
         }
         return index;
+    }
+
+    private static Map<String, Member> indexMembers(ClusterState cluster) {
+        Map<String, Member> members = new HashMap<>();
+        cluster.members().forEach(member -> members.put(member.id(), member));
+        return members;
+    }
+
+    /** Copies each row to the index of its id in {@code newIds}, a superset of {@code oldIds}. */
+    private static Placement[] copyPlacements(Placement[] placements, long[] oldIds, long[] newIds) {
+        if (newIds.length == oldIds.length) {
+            return placements.clone();
+        }
+        Placement[] copy = new Placement[newIds.length];
+        for (int index = 0, oldIndex = 0; oldIndex < oldIds.length; index++) {
+            if (newIds[index] == oldIds[oldIndex]) {
+                copy[index] = placements[oldIndex++];
+            }
+        }
+        return copy;
     }
 
     private static long[] addArcIds(long[] arcIds, List<Placement> changed) {

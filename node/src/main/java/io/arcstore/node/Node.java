@@ -4,6 +4,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.ControllerHost;
+import io.arcstore.node.core.ActivityTimer;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.DeferredTask;
@@ -71,6 +72,7 @@ public final class Node implements NodeEndpoint {
 
     private final NodePorts ports;
     private final NodeContext context;
+    private final ActivityTimer activity;
     private final ReplicaSet replicas;
     private final LeadershipAudit audit;
     private final ReadLatencyMonitor readLatency;
@@ -100,7 +102,9 @@ public final class Node implements NodeEndpoint {
         BufferedStore store = new BufferedStore(ports.store(), scheduler, options);
         TopologyCache topology = new TopologyCache(store, ports.transport());
         Outbox outbox = new Outbox(ports, topology, counters, flushTask);
-        PeerMonitor peers = new PeerMonitor(scheduler, outbox, options.demotionNanos());
+        // The loss of a peer is activity, so this timeout keeps the node active until that peer is demoted.
+        activity = new ActivityTimer(scheduler, options.demotionNanos(), this::runPeriodicWork);
+        PeerMonitor peers = new PeerMonitor(scheduler, outbox, activity, options.demotionNanos());
         PeerCalls calls = new PeerCalls(nodeId, ports, outbox, this::onPeerRequest);
         context = new NodeContext(
                 nodeId,
@@ -133,6 +137,7 @@ public final class Node implements NodeEndpoint {
         bootstrap = new Bootstrap(context, replicas, this::startRunning);
         peers.setListener(replicas::onPeerChanged);
         topology.addListener(replicas::onTopologyChanged);
+        topology.addListener(_ -> activity.recordActivity());
     }
 
     @Override
@@ -147,6 +152,9 @@ public final class Node implements NodeEndpoint {
 
     @Override
     public void onRequest(Request request, Consumer<Response> responder) {
+        if (!(request instanceof Request.GetNodeStatus || request instanceof Request.GetTopology)) {
+            activity.recordActivity();
+        }
         switch (request) {
             case Request.GetNodeStatus ignored -> responder.accept(statusCollector.collectStatus());
             case Request.DescribeNode ignored ->
@@ -239,6 +247,7 @@ public final class Node implements NodeEndpoint {
 
     private void onPeerRequest(Request request, Consumer<Response> responder) {
         if (request instanceof PieceRequest pieceRequest) {
+            activity.recordActivity();
             crossArc.onPieceRequest(pieceRequest, responder);
         } else {
             onRequest(request, responder);
@@ -246,6 +255,9 @@ public final class Node implements NodeEndpoint {
     }
 
     private void onPeerMessage(String peerId, PeerMessage message) {
+        if (!(message instanceof Heartbeat || message instanceof Call || message instanceof CallReply)) {
+            activity.recordActivity();
+        }
         switch (message) {
             case ReadProbe probe -> Witness.answerProbe(context, replicas, peerId, probe);
             case ReadProbeReply reply -> confirmer.onReply(peerId, reply);
@@ -269,11 +281,11 @@ public final class Node implements NodeEndpoint {
         isRunning = true;
         controller.start();
         new ResultEviction(context, replicas).start();
-        runPeriodicWork();
+        activity.start();
     }
 
     private void runPeriodicWork() {
-        context.scheduler().schedule(PeerMonitor.HEARTBEAT_INTERVAL_NANOS, this::runPeriodicWork);
+
         sendHeartbeats();
         replicas.runMaintenance();
         logRetention.trimLogs();
@@ -287,6 +299,9 @@ public final class Node implements NodeEndpoint {
                 context.log().isStalled() || context.store().isStalled(),
                 context.log().isDiskFull(),
                 isStopping);
+        if (!health.equals(NodeHealth.HEALTHY)) {
+            activity.recordActivity();
+        }
         if (!health.equals(context.peers().getOwnHealth())) {
             replicas.getAll().forEach(ArcReplica::markDirty);
         }

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * @param retainedLogBytes how many bytes of applied entries stay in memory for replicas that are behind
  * @param checkpointBytes how many bytes are logged between two truncations of the shared log
  * @param maxRecordedResults how many write results an arc keeps for retries; equal on all nodes
- * @param demotionNanos how long a voter is unreachable before its seat is vacated
+ * @param demotionNanos how long a voter is unreachable before its seat is vacated, and a node inactive before it is idle
  */
 public record NodeOptions(
         long cacheBytes,

@@ -59,6 +59,9 @@ public sealed interface ControllerRequest extends Request {
      */
     record AwaitFences(long epoch) implements ControllerRequest {}
 
+    /** Asks every member for its status, and answers {@link ControllerResponse.DrainReport} for the drain of {@code epoch}. */
+    record CheckDrain(long epoch) implements ControllerRequest {}
+
     /** Takes the next step of a split and answers {@link ControllerResponse.SplitProgress}. It is repeated until complete. */
     record SplitRoot(String coordinate, SplitLayout layout) implements ControllerRequest {}
 

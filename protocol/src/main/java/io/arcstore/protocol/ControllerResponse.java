@@ -38,6 +38,15 @@ public sealed interface ControllerResponse extends Response {
         }
     }
 
+    /**
+     * The state of the members after a drain.
+     *
+     * @param laggingNodeIds the members that have not confirmed the epoch of the request
+     * @param stopSafety whether {@code drainedNodeIds} can be stopped
+     */
+    record DrainReport(List<String> drainedNodeIds, List<String> laggingNodeIds, StopSafety stopSafety)
+            implements ControllerResponse {}
+
     /** The drain stays in force. */
     record ResumeRefused(List<Blocker> blockers) implements ControllerResponse {}
 

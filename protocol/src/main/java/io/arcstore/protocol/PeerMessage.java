@@ -11,7 +11,7 @@ public sealed interface PeerMessage {
     /**
      * Liveness of a node pair, which stands in for the heartbeats of all their arcs.
      *
-     * @param isPeriodic whether the sender shares an arc with the receiver, and so expects heartbeats in return
+     * @param isPeriodic whether the sender is active and shares an arc with the receiver, and so expects heartbeats in return
      * @param isReceiving whether the sender has recently heard from the receiver
      * @param leadershipDigest a hash of the arcs and terms in which the sender leads the receiver
      */

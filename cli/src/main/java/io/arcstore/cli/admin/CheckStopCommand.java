@@ -2,6 +2,7 @@ package io.arcstore.cli.admin;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
+import io.arcstore.protocol.StopSafety;
 import java.time.Duration;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -36,7 +37,8 @@ public final class CheckStopCommand extends AdminCommand {
         long deadlineNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
         while (true) {
             ClusterStatus status = client.getStatus();
-            StopSafety safety = StopSafety.check(status, selection.resolveNodeIds(status.topology()));
+            StopSafety safety = StopSafety.check(
+                    status.topology(), status.getNodeStatuses(), selection.resolveNodeIds(status.topology()));
             if (safety.isSafe() || System.nanoTime() - deadlineNanos >= 0) {
                 return safety;
             }

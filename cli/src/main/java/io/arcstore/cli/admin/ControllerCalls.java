@@ -4,6 +4,7 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Response;
 import java.time.Duration;
@@ -40,7 +41,10 @@ final class ControllerCalls {
 
     /** Returns a topology that includes every epoch committed before this call. */
     static Topology fetchLatestTopology(ArcstoreClient client) {
-        return Topology.create(call(client, new ControllerRequest.ConfirmTopology(0), Response.TopologyResult.class)
-                .delta());
+        Topology known = client.fetchTopology();
+        TopologyDelta delta = call(
+                        client, new ControllerRequest.ConfirmTopology(known.getEpoch()), Response.TopologyResult.class)
+                .delta();
+        return known.canApply(delta) ? known.apply(delta) : known;
     }
 }

@@ -1,9 +1,10 @@
 package io.arcstore.cli.admin;
 
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.ClusterStatus;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse.DrainReport;
 import io.arcstore.protocol.ControllerResponse.FenceProgress;
+import io.arcstore.protocol.StopSafety;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.ArgGroup;
@@ -25,17 +26,16 @@ public final class DrainCommand extends AdminCommand {
         FenceProgress first = ControllerCalls.callAtLatestEpoch(
                 client, epoch -> new ControllerRequest.Drain(epoch, nodeIds), FenceProgress.class);
         FenceProgress progress = fenceWait.waitForFences(client, first, nodeIds);
-        printResult(progress, client.getStatus());
+        printResult(
+                progress,
+                ControllerCalls.call(client, new ControllerRequest.CheckDrain(progress.epoch()), DrainReport.class));
         return 0;
     }
 
-    private void printResult(FenceProgress progress, ClusterStatus status) {
-        List<String> drainedNodeIds = status.topology().getCluster().drainedNodeIds();
-        List<String> laggingNodeIds = status.nodes().stream()
-                .filter(node -> node.getEpoch() < progress.epoch())
-                .map(node -> node.member().id())
-                .toList();
-        StopSafety safety = StopSafety.check(status, drainedNodeIds);
+    private void printResult(FenceProgress progress, DrainReport report) {
+        List<String> drainedNodeIds = report.drainedNodeIds();
+        List<String> laggingNodeIds = report.laggingNodeIds();
+        StopSafety safety = report.stopSafety();
         double fencedShare = (double) progress.fencedArcCount() / progress.arcCount();
         output.printResult(
                 json -> json.addLong("epoch", progress.epoch())

@@ -13,6 +13,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,6 +23,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Creates the topology of epoch 1.
@@ -30,6 +32,9 @@ import java.util.TreeSet;
  * a line whose length is the replication factor, each as long as its share, with every zone and machine contiguous. The
  * owners of the offset x within the layer are the members at x, x + 1, x + 2 and so on. So each member gets its share,
  * a zone or machine whose share is at most 1 never holds an arc twice, and a layer gives a member only a few peers.
+ *
+ * <p>If the number of equal members is a multiple of the replication factor, their ends coincide, which halves their peers.
+ * So a few members of a large cluster get a line of their own, which leaves such a multiple.
  */
 public final class InitialPlacement {
     private static final int LAYER_COUNT = 4;
@@ -85,21 +90,66 @@ public final class InitialPlacement {
     private void addLayer(int layer) {
         List<Member> shuffled = new ArrayList<>(members);
         Collections.shuffle(shuffled, new Random(new SplittableRandom(layer).nextLong()));
+        Map<String, Double> shares = ReplicaShares.computeShares(shuffled, replicationFactor);
+        List<Member> remainder = selectRemainder(shuffled);
+        shuffled.removeAll(remainder);
+        Map<String, Double> mainShares = ReplicaShares.computeShares(shuffled, replicationFactor);
+        Map<String, Double> remainderShares = ReplicaShares.computeShares(remainder, replicationFactor);
+        if (!remainder.isEmpty()
+                && Stream.of(shares, mainShares, remainderShares).allMatch(InitialPlacement::areSharesEqual)) {
+            double mainWidth = (double) shuffled.size() / members.size();
+            addLine(layer, mainWidth, mainShares);
+            addLine(layer + mainWidth, 1 - mainWidth, remainderShares);
+        } else {
+            addLine(layer, 1, shares);
+        }
+    }
+
+    /**
+     * Returns the fewest members whose removal leaves a multiple of the replication factor, and among which each zone, or
+     * each machine of a single zone, holds an arc at most once. Returns none if that takes more than a third of the members.
+     */
+    private List<Member> selectRemainder(List<Member> shuffled) {
+        boolean hasOneZone = shuffled.stream().map(Member::zone).distinct().count() == 1;
+        int excessCount = shuffled.size() % replicationFactor;
+        for (int size = replicationFactor + excessCount;
+                excessCount > 0 && 3 * size <= shuffled.size();
+                size += replicationFactor) {
+            Map<String, Integer> countsByDomain = new HashMap<>();
+            List<Member> selected = new ArrayList<>();
+            for (Member member : shuffled) {
+                if (countsByDomain.merge(hasOneZone ? member.machine() : member.zone(), 1, Integer::sum)
+                        <= size / replicationFactor) {
+                    selected.add(member);
+                }
+            }
+            if (selected.size() >= size) {
+                return selected.subList(0, size);
+            }
+        }
+        return List.of();
+    }
+
+    private static boolean areSharesEqual(Map<String, Double> shares) {
+        return Collections.max(shares.values()) - Collections.min(shares.values()) < EPSILON;
+    }
+
+    /** Places the part of a layer from {@code lineStart} on. The unit of {@code lineStart} and {@code lineWidth} is one layer. */
+    private void addLine(double lineStart, double lineWidth, Map<String, Double> shares) {
         NavigableMap<Double, String> line = new TreeMap<>();
         NavigableSet<Double> ownerChanges = new TreeSet<>();
         double length = 0;
-        for (Map.Entry<String, Double> share :
-                ReplicaShares.computeShares(shuffled, replicationFactor).entrySet()) {
+        for (Map.Entry<String, Double> share : shares.entrySet()) {
             line.put(length, share.getKey());
             ownerChanges.add(length % 1);
             length += share.getValue();
         }
-        double minWidth = MIN_ARC_FRACTION / arcsPerLayer;
+        double minWidth = MIN_ARC_FRACTION / (arcsPerLayer * lineWidth);
         double start = 0;
         while (start < 1) {
             Double change = ownerChanges.ceiling(start + minWidth);
             double end = change == null || change > 1 - minWidth ? 1 : change;
-            addArcs(layer + start, end - start, findOwners(line, (start + end) / 2));
+            addArcs(lineStart + start * lineWidth, (end - start) * lineWidth, findOwners(line, (start + end) / 2));
             start = end;
         }
     }

@@ -29,7 +29,10 @@ class InitialPlacementTest {
         "3,6,2,3",
         "3,13,1,3",
         "3,24,4,3",
+        "3,25,4,3",
+        "3,26,1,3",
         "3,240,3,5",
+        "3,260,4,5",
         "5,5,1,5",
         "5,9,3,5",
         "5,20,5,5"
@@ -54,6 +57,15 @@ class InitialPlacementTest {
         assertThat(cluster.getLeaderRatios().getMax()).isLessThan(1.15);
         assertThat(cluster.getPeerCounts().getMax()).isLessThanOrEqualTo(20);
         assertThat(cluster.createPlan().isEmpty()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"24,4", "25,4", "240,4", "260,4", "260,1", "1000,4"})
+    void peerCountDoesNotDependOnTheNodeCount(int nodeCount, int zoneCount) {
+        ClusterModel cluster = new ClusterModel(3, createMembers(0, nodeCount, zoneCount));
+
+        assertThat(cluster.getPeerCounts().getAverage()).isLessThan(8.5);
+        assertThat(cluster.countLeastDistinct(Member::zone)).isEqualTo(Math.min(3, zoneCount));
     }
 
     @Test

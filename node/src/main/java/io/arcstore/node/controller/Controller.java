@@ -21,6 +21,9 @@ public final class Controller {
     /** The time to the next tick while a large change is spread over several epochs. */
     private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
+    /** The time to the next tick while a caller waits for fences. */
+    private static final long AWAITED_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final ControllerHost host;
     private @Nullable ControllerSession session;
 
@@ -28,8 +31,9 @@ public final class Controller {
         this.host = host;
     }
 
-    public void start() {
-        host.getScheduler().schedule(TICK_NANOS, this::tick);
+    /** Starts a session if this node has become the leader. Only a session has a timer. */
+    public void startIfLeading() {
+        updateSession();
     }
 
     /** Handles any request but {@link ControllerRequest.ConfirmTopology}, which the node answers itself. */
@@ -43,10 +47,14 @@ public final class Controller {
         }
     }
 
-    private void tick() {
-        ControllerSession current = updateSession();
-        boolean hasMoreWork = current != null && current.tick();
-        host.getScheduler().schedule(hasMoreWork ? BUSY_TICK_NANOS : TICK_NANOS, this::tick);
+    private void scheduleTick(ControllerSession ticked, long delayNanos) {
+        host.getScheduler().schedule(delayNanos, () -> {
+            if (ticked.equals(updateSession())) {
+                boolean hasMoreWork = ticked.tick();
+                scheduleTick(
+                        ticked, hasMoreWork ? BUSY_TICK_NANOS : ticked.hasWaiters() ? AWAITED_TICK_NANOS : TICK_NANOS);
+            }
+        });
     }
 
     private @Nullable ControllerSession updateSession() {
@@ -56,6 +64,7 @@ public final class Controller {
         }
         if (session == null && host.getControllerTerm() != 0) {
             session = new ControllerSession(host);
+            scheduleTick(session, TICK_NANOS);
         }
         return session;
     }

@@ -39,6 +39,10 @@ final class ControllerSession {
         return writer.isLeading();
     }
 
+    boolean hasWaiters() {
+        return drainProtocol.hasWaiters();
+    }
+
     void close() {
         drainProtocol.answerWaiters();
     }
@@ -59,6 +63,7 @@ final class ControllerSession {
             case ControllerRequest.Drain drain -> drainProtocol.drain(drain, responder);
             case ControllerRequest.Resume resume -> drainProtocol.resume(resume.epoch(), responder);
             case ControllerRequest.AwaitFences await -> drainProtocol.awaitFences(await.epoch(), responder);
+            case ControllerRequest.CheckDrain check -> drainProtocol.checkDrain(check.epoch(), responder);
             case ControllerRequest.SplitRoot split -> responder.accept(splitOrders.advanceRequest(split));
             case ControllerRequest.RankRoots _ -> responder.accept(splitOrders.rankRoots());
             case ControllerRequest.ConfirmTopology _ ->

@@ -2,17 +2,24 @@ package io.arcstore.node.controller;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.ControllerResponse.Blocker;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ResumeBlockers;
+import io.arcstore.protocol.StopSafety;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Drain and resume. Both commit the new drain state, order the fences in that epoch and, if they are many, in the
@@ -57,20 +64,28 @@ final class DrainProtocol {
             responder.accept(TopologyWriter.toRefusal(createStaleRequestError(checked, requestEpoch)));
             return;
         }
-        new ResumeCheck(host, checked, blockers -> {
-                    if (blockers.isEmpty()) {
-                        commitResume(checked, responder);
-                    } else {
-                        responder.accept(new ControllerResponse.ResumeRefused(blockers));
-                    }
-                })
-                .start();
+        pollMembers(checked, checked.getEpoch(), statuses -> findBlockers(checked, statuses), blockers -> {
+            if (blockers.isEmpty()) {
+                commitResume(checked, responder);
+            } else {
+                responder.accept(new ControllerResponse.ResumeRefused(blockers));
+            }
+        });
+    }
+
+    void checkDrain(long epoch, Consumer<Response> responder) {
+        if (!refuseIfBehind(epoch, responder)) {
+            Topology topology = host.getTopology();
+            pollMembers(topology, epoch, statuses -> createDrainReport(topology, epoch, statuses), responder);
+        }
+    }
+
+    boolean hasWaiters() {
+        return !waiters.isEmpty();
     }
 
     void awaitFences(long epoch, Consumer<Response> responder) {
-        if (host.getTopology().getEpoch() < epoch) {
-            responder.accept(Response.Refusal.of(
-                    ErrorCode.UNAVAILABLE, "node " + host.getNodeId() + " has not adopted epoch " + epoch));
+        if (refuseIfBehind(epoch, responder)) {
             return;
         }
         long waitNanos = waiters.size() < MAX_WAITERS ? MAX_WAIT_NANOS : 0;
@@ -106,6 +121,53 @@ final class DrainProtocol {
         if (orderedClusterEpoch != clusterEpoch && !orderFences(draft)) {
             orderedClusterEpoch = clusterEpoch;
         }
+    }
+
+    private boolean refuseIfBehind(long epoch, Consumer<Response> responder) {
+        boolean isBehind = host.getTopology().getEpoch() < epoch;
+        if (isBehind) {
+            responder.accept(Response.Refusal.of(
+                    ErrorCode.UNAVAILABLE, "node " + host.getNodeId() + " has not adopted epoch " + epoch));
+        }
+        return isBehind;
+    }
+
+    /** Collects a fresh status of every member, and runs {@code evaluation} on a worker thread. */
+    private <T> void pollMembers(
+            Topology topology,
+            long expectedEpoch,
+            Function<Collection<Response.NodeStatus>, T> evaluation,
+            Consumer<T> callback) {
+        new StatusPoll(
+                        host,
+                        topology,
+                        expectedEpoch,
+                        statuses -> host.compute(() -> evaluation.apply(statuses), callback))
+                .start();
+    }
+
+    private List<Blocker> findBlockers(Topology topology, Collection<Response.NodeStatus> statuses) {
+        Backlog backlog = Backlog.compute(topology, statuses);
+        List<Blocker> blockers = new ArrayList<>(ResumeBlockers.findNodeBlockers(topology, statuses, backlog));
+        if (blockers.isEmpty() && backlog.isRebalancing()) {
+            blockers.add(new Blocker(
+                    host.getNodeId(), "migration backlog: the controller is still planning a change of the members"));
+        }
+        return blockers;
+    }
+
+    private static Response createDrainReport(Topology topology, long epoch, Collection<Response.NodeStatus> statuses) {
+        Set<String> currentNodeIds = statuses.stream()
+                .filter(status -> status.epoch() >= epoch)
+                .map(Response.NodeStatus::nodeId)
+                .collect(Collectors.toSet());
+        List<String> laggingNodeIds = topology.getCluster().members().stream()
+                .map(Member::id)
+                .filter(nodeId -> !currentNodeIds.contains(nodeId))
+                .toList();
+        List<String> drainedNodeIds = topology.getCluster().drainedNodeIds();
+        return new ControllerResponse.DrainReport(
+                drainedNodeIds, laggingNodeIds, StopSafety.check(topology, statuses, drainedNodeIds));
     }
 
     /** Orders fences until {@code draft} is full, and returns whether any row needed one. */

@@ -15,10 +15,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Tracks liveness per node pair. A peer is reachable while frames flow in both directions and its disk makes progress.
  * A reset connection makes it unreachable at once, and silence after {@link #SILENCE_TIMEOUT_NANOS}.
+ *
+ * <p>An idle node sends few heartbeats, and answers each one of an active peer. It applies the timeout only from its next
+ * activity on, such as the request of a client whose leader is silent. A missing heartbeat also counts as activity.
  */
 public final class PeerMonitor {
-    /** How often the owner calls {@link #sendHeartbeats}. */
-    public static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
     /** A peer that only ever replies has lost its timers, and so cannot do the work of a leader. */
@@ -31,11 +32,13 @@ public final class PeerMonitor {
 
     private final Scheduler scheduler;
     private final Outbox outbox;
+    private final ActivityTimer activity;
     private final long demotionNanos;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private BiConsumer<String, Boolean> listener = (peerId, hasRestarted) -> {};
     private NodeHealth ownHealth = NodeHealth.HEALTHY;
     private long lastRoundNanos;
+    private boolean wasIdle;
 
     private static final class Peer {
         final String id;
@@ -56,9 +59,10 @@ public final class PeerMonitor {
         }
     }
 
-    public PeerMonitor(Scheduler scheduler, Outbox outbox, long demotionNanos) {
+    public PeerMonitor(Scheduler scheduler, Outbox outbox, ActivityTimer activity, long demotionNanos) {
         this.scheduler = scheduler;
         this.outbox = outbox;
+        this.activity = activity;
         this.demotionNanos = demotionNanos;
     }
 
@@ -95,18 +99,19 @@ public final class PeerMonitor {
     public void sendHeartbeats(Map<String, Long> leadershipDigests, NodeHealth health) {
         long nowNanos = scheduler.getNanos();
         // After a pause of this process, the frames that the peers sent meanwhile are still unread.
-        boolean wasPaused = nowNanos - lastRoundNanos > 2 * HEARTBEAT_INTERVAL_NANOS;
+        boolean wasPaused = nowNanos - lastRoundNanos > 2 * ActivityTimer.ACTIVE_INTERVAL_NANOS;
+        boolean isIdle = activity.isIdle();
+        boolean restartsTimeouts = !isIdle && (wasIdle || wasPaused);
         lastRoundNanos = nowNanos;
+        wasIdle = isIdle;
         ownHealth = health;
         leadershipDigests.keySet().forEach(this::getPeer);
         for (Peer peer : List.copyOf(peers.values())) {
-            if (wasPaused) {
+            if (restartsTimeouts) {
                 peer.lastFrameNanos = nowNanos;
                 peer.lastHeartbeatNanos = nowNanos;
             }
-            peer.isHearingThisNode &=
-                    !peer.isSharingArc || nowNanos - peer.lastHeartbeatNanos < HEARTBEAT_TIMEOUT_NANOS;
-            peer.isHeard &= nowNanos - peer.lastFrameNanos < SILENCE_TIMEOUT_NANOS;
+            checkSilence(peer, isIdle, nowNanos);
             if (leadershipDigests.containsKey(peer.id) && !peer.isSharingArc) {
                 peer.reachabilityChangeNanos = nowNanos;
             }
@@ -130,7 +135,9 @@ public final class PeerMonitor {
         if (!peer.isHeard || hasRestarted) {
             peer.isHeard = true;
             updateState(peer, hasRestarted);
-            sendHeartbeat(peer);
+            if (peer.isSharingArc) {
+                sendHeartbeat(peer);
+            }
         }
     }
 
@@ -140,7 +147,7 @@ public final class PeerMonitor {
         peer.health = heartbeat.health();
         peer.lastHeartbeatNanos = peer.lastFrameNanos;
         updateState(peer, false);
-        if (heartbeat.isPeriodic() && !peer.isSharingArc) {
+        if (heartbeat.isPeriodic() && !isMonitoring(peer)) {
             sendHeartbeat(peer);
         }
     }
@@ -160,8 +167,24 @@ public final class PeerMonitor {
         return peer;
     }
 
+    private void checkSilence(Peer peer, boolean isIdle, long nowNanos) {
+        long silenceNanos = nowNanos - peer.lastFrameNanos;
+        if (!isIdle || !peer.isSharingArc) {
+            peer.isHearingThisNode &=
+                    !peer.isSharingArc || nowNanos - peer.lastHeartbeatNanos < HEARTBEAT_TIMEOUT_NANOS;
+            peer.isHeard &= silenceNanos < SILENCE_TIMEOUT_NANOS;
+        } else if (peer.isHeard && silenceNanos >= ActivityTimer.IDLE_INTERVAL_NANOS + SILENCE_TIMEOUT_NANOS) {
+            activity.recordActivity();
+        }
+    }
+
+    /** Returns whether the peer gets heartbeats at the interval of an active node. */
+    private boolean isMonitoring(Peer peer) {
+        return peer.isSharingArc && !activity.isIdle();
+    }
+
     private void sendHeartbeat(Peer peer) {
-        outbox.send(peer.id, new Heartbeat(peer.isSharingArc, peer.isHeard, ownHealth, peer.leadershipDigest));
+        outbox.send(peer.id, new Heartbeat(isMonitoring(peer), peer.isHeard, ownHealth, peer.leadershipDigest));
     }
 
     private void updateState(Peer peer, boolean hasRestarted) {
@@ -184,6 +207,9 @@ public final class PeerMonitor {
         }
         if (state != peer.state || hasRestarted) {
             peer.state = state;
+            if (peer.isSharingArc) {
+                activity.recordActivity();
+            }
             listener.accept(peer.id, hasRestarted);
         }
     }

@@ -54,12 +54,13 @@ public final class ControllerGateway implements ControllerHost {
 
     /** Starts once the node has a topology. */
     public void start() {
-        controller.start();
+
         reporter.start();
     }
 
     public void runMaintenance() {
         store.loadIfLeading();
+        controller.startIfLeading();
     }
 
     public void onArcChanged(long arcId) {

@@ -1,9 +1,9 @@
 package io.arcstore.node.topology;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterState;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Member;
-import io.arcstore.model.Topology;
+import io.arcstore.model.Placement;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.ControllerHost;
 import io.arcstore.node.core.DeferredTask;
@@ -15,6 +15,8 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PeerMessage.TopologyQuery;
 import io.arcstore.protocol.PeerMessage.TopologyUpdate;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.Codec;
+import io.arcstore.protocol.wire.EncodedList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -24,17 +26,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the topology of this node current, serves it to others, and finds the leader of the controller.
  *
- * <p>An epoch is pushed down a tree over the list of members. A node that the push misses, because it or an ancestor
+ * <p>An epoch is pushed down the {@link BroadcastTree}. A node that the push misses, because it or an ancestor
  * was down, sees the epoch in the next frame of any peer, fetches it from there, and relays it to its own subtree.
  */
 public final class TopologyService {
-    /** Reaches 1,000 members in four hops. */
-    private static final int FAN_OUT = 8;
 
     /** A node that has caught up by more epochs does not relay them: its subtree has long fetched them elsewhere. */
     private static final int MAX_RELAYED_EPOCHS = 4;
 
-    /** How long a node waits for the push of an epoch that a peer already has. */
+    /** How long a node waits for the push of an epoch that a peer already has. Each push restarts the wait. */
     private static final long QUERY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -51,6 +51,8 @@ public final class TopologyService {
     private long nextQueryNanos;
     private @Nullable String controllerHint;
     private int failedCallCount;
+    private @Nullable BroadcastTree tree;
+    private long treeEpoch;
 
     private record Confirmation(Runnable onCurrent, int attemptCount) {}
 
@@ -68,7 +70,10 @@ public final class TopologyService {
             nextQueryNanos = context.getNanos() + QUERY_INTERVAL_NANOS;
             context.scheduler().schedule(QUERY_DELAY_NANOS, () -> {
                 long currentEpoch = context.topology().get().getEpoch();
-                if (peerEpoch > currentEpoch) {
+                if (currentEpoch != epoch) {
+                    nextQueryNanos = context.getNanos();
+                    onPeerEpoch(peerId, peerEpoch);
+                } else {
                     context.outbox().send(peerId, new TopologyQuery(currentEpoch));
                 }
             });
@@ -77,7 +82,7 @@ public final class TopologyService {
 
     /** Sends an epoch that this node has committed to the top of the tree, and to its own subtree. */
     public void broadcast(TopologyDelta delta) {
-        sendToChildren(-1, delta);
+        sendUpdate(getTree().topNodeIds(), delta);
         relay(delta);
     }
 
@@ -118,19 +123,30 @@ public final class TopologyService {
     }
 
     private void relay(TopologyDelta delta) {
-        Topology topology = context.topology().get();
-        Member self = topology.findMember(context.nodeId());
-        if (self != null) {
-            sendToChildren(topology.getCluster().members().indexOf(self), delta);
-        }
+        sendUpdate(getTree().childNodeIds(), delta);
     }
 
-    private void sendToChildren(int memberIndex, TopologyDelta delta) {
-        context.topology().get().getCluster().members().stream()
-                .skip((memberIndex + 1L) * FAN_OUT)
-                .limit(FAN_OUT)
-                .filter(child -> !child.id().equals(context.nodeId()))
-                .forEach(child -> context.outbox().sendLarge(child.id(), new TopologyUpdate(delta)));
+    private BroadcastTree getTree() {
+        ClusterState cluster = context.topology().get().getCluster();
+        if (tree == null || treeEpoch != cluster.updatedEpoch()) {
+            tree = BroadcastTree.create(cluster.members(), context.nodeId());
+            treeEpoch = cluster.updatedEpoch();
+        }
+        return tree;
+    }
+
+    /** Encodes the placements once for all of {@code nodeIds}. */
+    private void sendUpdate(List<String> nodeIds, TopologyDelta delta) {
+        if (nodeIds.isEmpty()) {
+            return;
+        }
+        TopologyUpdate update = new TopologyUpdate(new TopologyDelta(
+                delta.clusterId(),
+                delta.baseEpoch(),
+                delta.epoch(),
+                delta.cluster(),
+                EncodedList.encodeElements(Codec.of(Placement.class), delta.placements())));
+        nodeIds.forEach(nodeId -> context.outbox().sendLarge(nodeId, update));
     }
 
     private String chooseControllerNode() {

@@ -9,6 +9,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse.Blocker;
+import io.arcstore.protocol.ControllerResponse.DrainReport;
 import io.arcstore.protocol.ControllerResponse.FenceProgress;
 import io.arcstore.protocol.ControllerResponse.ResumeRefused;
 import io.arcstore.protocol.Response;
@@ -28,6 +29,18 @@ class DrainTest {
         assertThat(progress.fencedArcCount()).isEqualTo(60);
         assertThat(progress.arcCount()).isEqualTo(120);
         assertOnlyArcsOfNodeAreFenced("n2");
+    }
+
+    @Test
+    void drainReportListsOnlyTheMembersThatDoNotAnswer() {
+        FenceProgress progress = drain("n2");
+        cluster.disconnectedNodes.add("n3");
+        cluster.downNodes.add("n5");
+
+        DrainReport report = (DrainReport) cluster.call(new ControllerRequest.CheckDrain(progress.epoch()));
+
+        assertThat(report.drainedNodeIds()).containsExactly("n2");
+        assertThat(report.laggingNodeIds()).containsExactly("n5");
     }
 
     @Test

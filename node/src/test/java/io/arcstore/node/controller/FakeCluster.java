@@ -89,7 +89,7 @@ final class FakeCluster implements Scheduler {
         }
         ClusterState state = new ClusterState(1, ClusterSettings.DEFAULT, members, List.of(), List.of());
         history.add(Topology.create(new TopologyDelta("cluster", 0, 1, state, rows)));
-        controller.start();
+        controller.startIfLeading();
         stepNodes();
     }
 

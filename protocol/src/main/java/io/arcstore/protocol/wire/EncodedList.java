@@ -3,6 +3,7 @@ package io.arcstore.protocol.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.AbstractList;
+import java.util.List;
 import java.util.Objects;
 
 /** A list whose elements are already encoded, so that writing it only copies bytes. Nobody modifies its arrays. */
@@ -18,6 +19,18 @@ public final class EncodedList<T> extends AbstractList<T> {
         this.bytes = bytes;
         this.ranges = ranges;
         this.size = size;
+    }
+
+    /** Returns an encoded copy of {@code elements}, for a list that is sent several times. */
+    public static <T> EncodedList<T> encodeElements(Codec<T> codec, List<T> elements) {
+        ByteBuf output = Unpooled.buffer();
+        int[] ranges = new int[2 * elements.size()];
+        for (int index = 0; index < elements.size(); index++) {
+            ranges[2 * index] = output.writerIndex();
+            codec.write(elements.get(index), output);
+            ranges[2 * index + 1] = output.writerIndex();
+        }
+        return new EncodedList<>(codec, output.array(), ranges, elements.size());
     }
 
     @Override

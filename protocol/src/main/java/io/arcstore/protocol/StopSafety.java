@@ -1,9 +1,7 @@
-package io.arcstore.cli.admin;
+package io.arcstore.protocol;
 
-import io.arcstore.client.ClusterStatus;
-import io.arcstore.client.NodeReport;
 import io.arcstore.model.Placement;
-import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.model.Topology;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,18 +15,19 @@ import java.util.stream.Collectors;
  *
  * @param arcIdsWithoutMajority the arcs on those nodes that would be left without a majority of live voters
  */
-record StopSafety(List<Long> arcIdsWithoutMajority) {
-    static StopSafety check(ClusterStatus status, Collection<String> stoppedNodeIds) {
-        Set<String> remainingNodeIds = status.nodes().stream()
-                .filter(NodeReport::isReachable)
-                .map(node -> node.member().id())
+public record StopSafety(List<Long> arcIdsWithoutMajority) {
+    /** Checks {@code stoppedNodeIds}, given the {@code statuses} of those members that answered. */
+    public static StopSafety check(
+            Topology topology, Collection<Response.NodeStatus> statuses, Collection<String> stoppedNodeIds) {
+        Set<String> remainingNodeIds = statuses.stream()
+                .map(Response.NodeStatus::nodeId)
                 .filter(nodeId -> !stoppedNodeIds.contains(nodeId))
                 .collect(Collectors.toSet());
-        Map<Long, List<ReplicaStatus>> leadersByArcId = status.nodes().stream()
-                .flatMap(node -> node.getReplicas().stream())
+        Map<Long, List<ReplicaStatus>> leadersByArcId = statuses.stream()
+                .flatMap(status -> status.replicas().stream())
                 .filter(replica -> !replica.liveVoters().isEmpty())
                 .collect(Collectors.groupingBy(replica -> replica.arc().id()));
-        return new StopSafety(status.topology().getPlacements().stream()
+        return new StopSafety(topology.getPlacements().stream()
                 .filter(row -> row.getInvolvedNodes().stream().anyMatch(stoppedNodeIds::contains))
                 .filter(row -> !keepsMajority(
                         row, leadersByArcId.getOrDefault(row.arc().id(), List.of()), remainingNodeIds))
@@ -36,11 +35,11 @@ record StopSafety(List<Long> arcIdsWithoutMajority) {
                 .toList());
     }
 
-    boolean isSafe() {
+    public boolean isSafe() {
         return arcIdsWithoutMajority.isEmpty();
     }
 
-    String describe() {
+    public String describe() {
         return isSafe()
                 ? "Safe to stop: every arc keeps a majority of live voters."
                 : "Not safe to stop: " + arcIdsWithoutMajority.size()

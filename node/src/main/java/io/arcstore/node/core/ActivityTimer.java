@@ -1,0 +1,58 @@
+package io.arcstore.node.core;
+
+import io.arcstore.protocol.Scheduler;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs the periodic work of a node: often while the node is active, and rarely once it is idle. The first activity of an
+ * idle node starts a round at once. See journal/idle-nodes.md.
+ */
+public final class ActivityTimer {
+    static final long ACTIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private final Scheduler scheduler;
+    private final long activeRoundCount;
+    private final Runnable periodicWork;
+    private long roundsSinceActivity;
+    private long currentTimerId;
+
+    /** The node is idle after more than {@code idleTimeoutNanos} without activity. */
+    public ActivityTimer(Scheduler scheduler, long idleTimeoutNanos, Runnable periodicWork) {
+        this.scheduler = scheduler;
+        this.activeRoundCount = Math.ceilDiv(idleTimeoutNanos, ACTIVE_INTERVAL_NANOS) + 1;
+        this.periodicWork = periodicWork;
+    }
+
+    /** Runs the first round. */
+    public void start() {
+        runRound();
+    }
+
+    public void recordActivity() {
+        if (isIdle()) {
+            scheduleRound(0);
+        }
+        roundsSinceActivity = 0;
+    }
+
+    boolean isIdle() {
+        return roundsSinceActivity > activeRoundCount;
+    }
+
+    private void runRound() {
+        roundsSinceActivity++;
+        scheduleRound(isIdle() ? IDLE_INTERVAL_NANOS : ACTIVE_INTERVAL_NANOS);
+        periodicWork.run();
+    }
+
+    /** Replaces the pending timer. */
+    private void scheduleRound(long delayNanos) {
+        long timerId = ++currentTimerId;
+        scheduler.schedule(delayNanos, () -> {
+            if (timerId == currentTimerId) {
+                runRound();
+            }
+        });
+    }
+}

@@ -1,0 +1,72 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.protocol.PeerMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Heartbeats and failover among nodes without traffic. Durations are simulated time. */
+class IdleNodesTest extends Scenario {
+    private long heartbeatCount;
+
+    @BeforeEach
+    void waitUntilNodesAreIdle() {
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        cluster.runFor(2 * DEMOTION_NANOS);
+    }
+
+    @Test
+    void idleNodeSendsEachPeerOneHeartbeatInThreeSeconds() {
+        cluster.getNetwork()
+                .addObserver(envelope -> heartbeatCount +=
+                        envelope.senderId().equals("n2") && envelope.carries(PeerMessage.Heartbeat.class) ? 1 : 0);
+
+        cluster.runFor(6 * SECOND);
+
+        assertThat(heartbeatCount).isEqualTo(2L * (OWNERS.size() - 1));
+        assertThat(inspector.findLeader(ARC_ID)).isEqualTo("n1");
+    }
+
+    @Test
+    void writeSucceedsWithin300MillisecondsOfAKill() {
+        cluster.getNode("n1").kill();
+
+        assertThat(measureWriteNanos()).isLessThan(300 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1500, 3100, 4500})
+    void writeToAPausedLeaderSucceedsWithinOneSecond(long delayMillis) {
+        enableUntilHealed(cluster.getNode("n1")::setPaused);
+        cluster.runFor(delayMillis * MILLISECOND);
+
+        assertThat(measureWriteNanos()).isLessThan(SECOND);
+    }
+
+    @Test
+    void writeToAnIsolatedLeaderSucceedsWithinOneSecond() {
+        isolateNodes("n1");
+
+        assertThat(measureWriteNanos()).isLessThan(SECOND);
+    }
+
+    @Test
+    void silentLeaderIsReplacedWithoutAnyRequest() {
+        cluster.getNode("n1").cutPower();
+
+        cluster.runFor(8 * SECOND);
+
+        assertThat(inspector.findLeader(ARC_ID)).isIn("n2", "n3");
+    }
+
+    private long measureWriteNanos() {
+        long startNanos = cluster.getEnvironment().events().getNanos();
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        return cluster.getEnvironment().events().getNanos() - startNanos;
+    }
+}
