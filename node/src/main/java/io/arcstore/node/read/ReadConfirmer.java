@@ -116,6 +116,7 @@ public final class ReadConfirmer {
         witnessesSinceSweep.add(witnessId);
         hedgePolicy.recordReply(round.sweepCount);
         overdueRounds.remove(witnessId);
+        prefetchRoots(round);
         for (int index = 0; index < round.probes.size(); index++) {
             Probe probe = round.probes.get(index);
             if (probe.isCurrent()) {
@@ -126,6 +127,16 @@ public final class ReadConfirmer {
 
     public void onDisconnected(String witnessId) {
         endRounds(round -> round.witnessId.equals(witnessId));
+    }
+
+    /** In a loop this short, the processor's cache misses for several roots overlap. */
+    private void prefetchRoots(Round round) {
+        for (Probe probe : round.probes) {
+            ArcStateMachine machine = probe.barrier().replica.findMachine();
+            if (machine != null) {
+                context.store().prefetchRoot(machine.getKeyspace(), probe.barrier().rootHash);
+            }
+        }
     }
 
     private void startAttempt(ReadBarrier barrier) {

@@ -27,6 +27,9 @@ public final class RecordedResults {
             ErrorCode.DRAINING,
             ErrorCode.UNAVAILABLE);
 
+    private static final long REQUEST_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
+    /** The promised 10 minutes, and 2 for clock skew. */
+    private static final long KEY_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(12);
     /** The retention of request ids on a node that is short of memory. It exceeds a client's default timeout. */
     private static final long URGENT_RETENTION_MILLIS = TimeUnit.SECONDS.toMillis(30);
 
@@ -61,7 +64,7 @@ public final class RecordedResults {
 
     /** Returns whether a write at {@code timeMillis} would evict an idempotency key. */
     public boolean hasExpiredKey(long timeMillis) {
-        return byKey.hasExpiredResult(timeMillis);
+        return byKey.hasResultBefore(timeMillis - KEY_RETENTION_MILLIS);
     }
 
     public @Nullable Outcome find(RequestId id) {
@@ -85,22 +88,22 @@ public final class RecordedResults {
             when FAILURE_CODES.contains(refused.code()) -> -1L - FAILURE_CODES.indexOf(refused.code());
             default -> throw new IllegalArgumentException("cannot record " + outcome);
         };
-        byRequestId.evictResults(timeMillis, maxCount - 1, index);
+        byRequestId.evictResults(timeMillis - REQUEST_RETENTION_MILLIS, maxCount - 1, index);
         byRequestId.appendResult(id.clientId(), id.sequence(), index, timeMillis, result);
-        byKey.evictResults(timeMillis, Integer.MAX_VALUE, index);
+        byKey.evictResults(timeMillis - KEY_RETENTION_MILLIS, Integer.MAX_VALUE, index);
         if (id.key() != null && outcome instanceof Outcome.Applied) {
             byKey.appendResult(id.key().keyHash(), id.key().requestHash(), index, timeMillis, result);
         }
     }
 
     public boolean isEvictionDue(Command.EvictResults eviction) {
-        return byRequestId.hasExpiredResult(getRequestExpiryMillis(eviction) - EVICTION_DELAY_MILLIS)
-                || byKey.hasExpiredResult(eviction.timeMillis() - EVICTION_DELAY_MILLIS);
+        return byRequestId.hasResultBefore(getRequestCutoffMillis(eviction) - EVICTION_DELAY_MILLIS)
+                || hasExpiredKey(eviction.timeMillis() - EVICTION_DELAY_MILLIS);
     }
 
     void applyEviction(Command.EvictResults eviction, long index) {
-        byRequestId.evictResults(getRequestExpiryMillis(eviction), maxCount, index);
-        byKey.evictResults(eviction.timeMillis(), Integer.MAX_VALUE, index);
+        byRequestId.evictResults(getRequestCutoffMillis(eviction), maxCount, index);
+        byKey.evictResults(eviction.timeMillis() - KEY_RETENTION_MILLIS, Integer.MAX_VALUE, index);
     }
 
     /** Encodes all results, for a snapshot or for the pieces of a split. */
@@ -131,9 +134,8 @@ public final class RecordedResults {
         byKey.deleteChunks(store, arcId, maxIndex);
     }
 
-    private static long getRequestExpiryMillis(Command.EvictResults eviction) {
-        return eviction.timeMillis()
-                + (eviction.isUrgent() ? ResultRing.Kind.REQUEST_IDS.retentionMillis - URGENT_RETENTION_MILLIS : 0);
+    private static long getRequestCutoffMillis(Command.EvictResults eviction) {
+        return eviction.timeMillis() - (eviction.isUrgent() ? URGENT_RETENTION_MILLIS : REQUEST_RETENTION_MILLIS);
     }
 
     private @Nullable Outcome findByKey(IdempotencyKey key) {

@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Results of writes in log order, indexed by an id of two longs and stored in chunks. They are packed into one ring of
@@ -29,16 +28,14 @@ final class ResultRing {
     /** What the ids of a ring are. The tag is stored. */
     enum Kind {
         /** A client id and a sequence number. */
-        REQUEST_IDS(0, TimeUnit.MINUTES.toMillis(5)),
-        /** The two hashes of an idempotency key, indexed by the first. The promised 10 minutes, and 2 for clock skew. */
-        IDEMPOTENCY_KEYS(1, TimeUnit.MINUTES.toMillis(12));
+        REQUEST_IDS(0),
+        /** The two hashes of an idempotency key, indexed by the first. */
+        IDEMPOTENCY_KEYS(1);
 
         final int tag;
-        final long retentionMillis;
 
-        Kind(int tag, long retentionMillis) {
+        Kind(int tag) {
             this.tag = tag;
-            this.retentionMillis = retentionMillis;
         }
     }
 
@@ -83,20 +80,20 @@ final class ResultRing {
         return getField(number, RESULT);
     }
 
-    boolean hasExpiredResult(long timeMillis) {
-        return firstNumber < nextNumber && timeMillis - getField(firstNumber, TIME_MILLIS) > kind.retentionMillis;
+    boolean hasResultBefore(long cutoffMillis) {
+        return firstNumber < nextNumber && getField(firstNumber, TIME_MILLIS) < cutoffMillis;
     }
 
     /**
-     * Evicts the results that have expired at {@code timeMillis}, and the oldest ones above {@code maxCount}. The results
+     * Evicts the results from before {@code cutoffMillis}, and the oldest ones above {@code maxCount}. The results
      * of one log index are evicted together, and those of {@code currentIndex} stay, so that the evicted index alone
      * tells which results a reloaded ring holds.
      */
-    void evictResults(long timeMillis, int maxCount, long currentIndex) {
+    void evictResults(long cutoffMillis, int maxCount, long currentIndex) {
         while (getCount() > 0
                 && getField(firstNumber, INDEX) != currentIndex
                 && (getCount() > maxCount
-                        || hasExpiredResult(timeMillis)
+                        || hasResultBefore(cutoffMillis)
                         || getField(firstNumber, INDEX) == evictedIndex)) {
             evictedIndex = getField(firstNumber, INDEX);
             numbersByHash.remove(hashId(getField(firstNumber, ID_HIGH), getField(firstNumber, ID_LOW)), firstNumber);

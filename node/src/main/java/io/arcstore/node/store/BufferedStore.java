@@ -204,6 +204,11 @@ public final class BufferedStore {
         return store.isUsageExact(arcId);
     }
 
+    /** Makes a following {@link #scanCache} faster, and has no other effect. */
+    public void prefetchRoot(Keyspace keyspace, long rootHash) {
+        cache.prefetchRoot(keyspace, rootHash);
+    }
+
     /** Returns the results of scans inside one root if the cache holds all that they need. */
     public @Nullable List<ScanResult> scanCache(Keyspace keyspace, long rootHash, List<Scan> scans) {
         return cache.scan(keyspace, rootHash, scans);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedRoot {
     private static final int MAX_ROOT_BYTES = 256 << 10;
+    private static final int MAX_PREFETCH_BYTES = 20 << 10;
     private static final int ROOT_OVERHEAD_BYTES = 120;
     private static final int CHANGE_OVERHEAD_BYTES = 128;
 
@@ -53,6 +54,10 @@ final class CachedRoot {
         this.key = key;
     }
 
+    void prefetchBytes(int maxBytes) {
+        new PackedRoot(packedBytes).prefetchBytes(maxBytes);
+    }
+
     int getByteCount() {
         return ROOT_OVERHEAD_BYTES + packedBytes.length + queuedBytes;
     }
@@ -61,11 +66,11 @@ final class CachedRoot {
     @Nullable
     List<ScanResult> runScans(List<Scan> scans) {
         unreadChangeCount = 0;
+        if (queuedChanges != null || scans.size() > 1) {
+            prefetchBytes(MAX_PREFETCH_BYTES);
+        }
         if (queuedChanges != null) {
-            new PackedRoot(packedBytes).prefetch();
             finishEdit(startEdit());
-        } else if (scans.size() > 1) {
-            new PackedRoot(packedBytes).prefetch();
         }
         if ((long) scans.size() * packedBytes.length > BufferedStore.MAX_SCAN_BYTES) {
             return null;

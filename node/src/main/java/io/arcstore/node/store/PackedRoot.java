@@ -30,7 +30,7 @@ record PackedRoot(byte[] bytes) {
     private static final Codec<StoredDocument> CODEC = Codec.of(StoredDocument.class);
 
     private static final int CACHE_LINE_BYTES = 64;
-    private static final int MAX_PREFETCH_BYTES = 20 << 10;
+
     /** Only its side effect matters: the compiler would remove loads whose values are unused. */
     @SuppressWarnings("UnusedVariable")
     private static int prefetchSink;
@@ -102,9 +102,9 @@ record PackedRoot(byte[] bytes) {
     }
 
     /** Loads the array into the processor's cache. These loads overlap, whereas those of a search or a copy wait in turn. */
-    void prefetch() {
+    void prefetchBytes(int maxBytes) {
         int sum = 0;
-        for (int offset = 0; offset < Math.min(bytes.length, MAX_PREFETCH_BYTES); offset += CACHE_LINE_BYTES) {
+        for (int offset = 0; offset < Math.min(bytes.length, maxBytes); offset += CACHE_LINE_BYTES) {
             sum += bytes[offset];
         }
         prefetchSink = sum;

@@ -36,6 +36,13 @@ final class RootCache {
         return results;
     }
 
+    void prefetchRoot(Keyspace keyspace, long rootHash) {
+        CachedRoot root = roots.get(getKey(keyspace, rootHash));
+        if (root != null) {
+            root.prefetchBytes(1);
+        }
+    }
+
     void apply(Keyspace keyspace, long rootHash, StoreOperation.DocumentChange change) {
         CachedRoot root = roots.get(getKey(keyspace, rootHash));
         if (root != null) {

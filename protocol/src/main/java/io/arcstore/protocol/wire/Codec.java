@@ -3,6 +3,8 @@ package io.arcstore.protocol.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 
 /**
@@ -54,7 +56,7 @@ public final class Codec<T> {
 
     /** Decodes a value that fills {@code bytes}. */
     public T decode(byte[] bytes) {
-        return readWhole(Unpooled.wrappedBuffer(bytes));
+        return decode(ByteBuffer.wrap(bytes));
     }
 
     /** Decodes the value at the start of {@code bytes}. */
@@ -74,12 +76,19 @@ public final class Codec<T> {
 
     /** Reads one value, and leaves the reader index after it. */
     public T read(ByteBuf input) {
+        ByteBuffer view = input.nioBuffer();
+        T value = readValue(view);
+        input.skipBytes(input.readableBytes() - view.remaining());
+        return value;
+    }
+
+    private T readValue(ByteBuffer input) {
         ValueCodec codec = root.get();
         try {
             return type.cast(Objects.requireNonNull(codec.read(new WireInput(input, maxElementCount))));
         } catch (MalformedMessageException e) {
             throw e;
-        } catch (IndexOutOfBoundsException e) {
+        } catch (BufferUnderflowException e) {
             throw new MalformedMessageException("truncated " + type.getSimpleName(), e);
         } catch (RuntimeException e) {
             throw new MalformedMessageException("invalid " + type.getSimpleName() + ": " + e.getMessage(), e);
@@ -88,9 +97,15 @@ public final class Codec<T> {
 
     /** Reads a value that fills the readable bytes of {@code input}. */
     public T readWhole(ByteBuf input) {
-        T value = read(input);
-        if (input.isReadable()) {
-            throw new MalformedMessageException(input.readableBytes() + " bytes follow a " + type.getSimpleName());
+        T value = decode(input.nioBuffer());
+        input.skipBytes(input.readableBytes());
+        return value;
+    }
+
+    T decode(ByteBuffer input) {
+        T value = readValue(input);
+        if (input.hasRemaining()) {
+            throw new MalformedMessageException(input.remaining() + " bytes follow a " + type.getSimpleName());
         }
         return value;
     }

@@ -2,6 +2,7 @@ package io.arcstore.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +37,7 @@ public final class EncodedList<T> extends AbstractList<T> {
     @Override
     public T get(int index) {
         int start = ranges[2 * Objects.checkIndex(index, size)];
-        return codec.readWhole(Unpooled.wrappedBuffer(bytes, start, ranges[2 * index + 1] - start));
+        return codec.decode(ByteBuffer.wrap(bytes, start, ranges[2 * index + 1] - start));
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.nio.ByteBuffer;
 
 /**
  * The encoding of scalars. An integer is stored plus one, so that -1 is small. Up to 251 that is a single byte;
@@ -53,13 +54,13 @@ final class Primitives {
     }
 
     static long readLong(WireInput input) {
-        ByteBuf buffer = input.buffer;
-        int first = buffer.readUnsignedByte();
+        ByteBuffer buffer = input.buffer;
+        int first = Byte.toUnsignedInt(buffer.get());
         long biased = switch (first) {
-            case PREFIX_16_BITS -> buffer.readUnsignedShort();
-            case PREFIX_24_BITS -> buffer.readUnsignedMedium();
-            case PREFIX_32_BITS -> buffer.readUnsignedInt();
-            case PREFIX_64_BITS -> buffer.readLong();
+            case PREFIX_16_BITS -> Short.toUnsignedInt(buffer.getShort());
+            case PREFIX_24_BITS -> Byte.toUnsignedInt(buffer.get()) << 16 | Short.toUnsignedInt(buffer.getShort());
+            case PREFIX_32_BITS -> Integer.toUnsignedLong(buffer.getInt());
+            case PREFIX_64_BITS -> buffer.getLong();
             default -> first;
         };
         return biased - 1;
@@ -78,7 +79,7 @@ final class Primitives {
     }
 
     static boolean readBoolean(WireInput input) {
-        int value = input.buffer.readUnsignedByte();
+        int value = Byte.toUnsignedInt(input.buffer.get());
         if (value > 1) {
             throw new MalformedMessageException("boolean is " + value + "; expected 0 or 1");
         }
@@ -90,7 +91,7 @@ final class Primitives {
     }
 
     static double readDouble(WireInput input) {
-        return input.buffer.readDouble();
+        return input.buffer.getDouble();
     }
 
     static void writeBytes(byte[] value, ByteBuf output) {
@@ -100,16 +101,16 @@ final class Primitives {
 
     static byte[] readBytes(WireInput input) {
         byte[] value = new byte[readLength(input)];
-        input.buffer.readBytes(value);
+        input.buffer.get(value);
         return value;
     }
 
     /** Reads a count of items that take at least one byte each. */
     static int readLength(WireInput input) {
         long length = readLong(input);
-        if (length < 0 || length > input.buffer.readableBytes()) {
+        if (length < 0 || length > input.buffer.remaining()) {
             throw new MalformedMessageException(
-                    "length is " + length + ", but " + input.buffer.readableBytes() + " bytes remain");
+                    "length is " + length + ", but " + input.buffer.remaining() + " bytes remain");
         }
         return (int) length;
     }

@@ -29,7 +29,7 @@ final class TagTable {
 
     /** Reads a tag and returns the index of its name. */
     int readIndex(WireInput input) {
-        int tag = input.buffer.readUnsignedShort();
+        int tag = Short.toUnsignedInt(input.buffer.getShort());
         int index = findIndex(tag);
         if (index < 0) {
             throw new MalformedMessageException("unknown tag " + tag + " of " + type.getSimpleName());

@@ -1,17 +1,19 @@
 package io.arcstore.protocol.wire;
 
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 
 /** The state of decoding one value: the buffer, and the limits on recursion and list elements. */
 final class WireInput {
     static final int MAX_SEALED_DEPTH = 32;
 
-    final ByteBuf buffer;
+    /** A view of the input. Each access to a sliced Netty buffer would be several virtual calls. */
+    final ByteBuffer buffer;
+
     private final int maxElementCount;
     private long elementCount;
     private int sealedDepth;
 
-    WireInput(ByteBuf buffer, int maxElementCount) {
+    WireInput(ByteBuffer buffer, int maxElementCount) {
         this.buffer = buffer;
         this.maxElementCount = maxElementCount;
     }

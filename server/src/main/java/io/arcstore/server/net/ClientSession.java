@@ -68,7 +68,7 @@ final class ClientSession implements Session {
     /** Exceeds what one iteration can start, so that an overload queues in the node, where it can be refused. */
     @Override
     public int getMaxFramesPerIteration() {
-        return 2 * RequestScheduler.MAX_ACTIVE_READS;
+        return 4 * RequestScheduler.MAX_READS_PER_DISPATCH;
     }
 
     @Override

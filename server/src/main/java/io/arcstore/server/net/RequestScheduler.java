@@ -19,7 +19,10 @@ import java.util.concurrent.TimeUnit;
  * at no cost, until it is known whether its client reads the responses. See journal/node-overload.md.
  */
 final class RequestScheduler {
-    static final int MAX_ACTIVE_READS = 512;
+    static final int MAX_ACTIVE_READS = 2048;
+    /** Far below the limit above, so that the node answers some reads while the probes of others are under way. */
+    static final int MAX_READS_PER_DISPATCH = 256;
+
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** A queue is overloaded once it has not been empty for this long. */
     private static final long OVERLOAD_DETECTION_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -148,15 +151,19 @@ final class RequestScheduler {
     private void deferDispatch() {
         if (!readyQueues.isEmpty() && !isDispatchDeferred) {
             isDispatchDeferred = true;
-            scheduler.defer(this::dispatchRequests);
+            // Unlike a deferred task, this runs at most once for each poll of the sockets.
+            scheduler.schedule(0, () -> {
+                isDispatchDeferred = false;
+                dispatchRequests();
+            });
         }
     }
 
     private void dispatchRequests() {
-        isDispatchDeferred = false;
         long nowNanos = scheduler.getNanos();
         // Counted beforehand, because a request that is answered at once frees its slot again.
-        for (int slotCount = MAX_ACTIVE_READS - period.activeCount; slotCount > 0 && !readyQueues.isEmpty(); ) {
+        for (int slotCount = Math.min(MAX_ACTIVE_READS - period.activeCount, MAX_READS_PER_DISPATCH);
+                slotCount > 0 && !readyQueues.isEmpty(); ) {
             ConnectionQueue queue = readyQueues.remove();
             boolean isExpired = queue.isOldestExpired(nowNanos);
             if (queue.isBlocked && !isExpired) {
@@ -173,6 +180,9 @@ final class RequestScheduler {
                 slotCount -= request.isRead() ? 1 : 0;
                 startRequest(request);
             }
+        }
+        if (period.activeCount < MAX_ACTIVE_READS) {
+            deferDispatch();
         }
     }
 
