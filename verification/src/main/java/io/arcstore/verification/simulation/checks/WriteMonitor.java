@@ -32,6 +32,9 @@ final class WriteMonitor {
     /** The writes of which a retry has arrived on a current epoch. */
     private final Set<RequestId> retriedIds = new HashSet<>();
 
+    /** The results of {@link #getResultKey} for the writes of which any attempt has arrived on a current epoch. */
+    private final Set<Record> admissibleKeys = new HashSet<>();
+
     private final Set<RequestId> evictedIds = new HashSet<>();
     private final Map<ClosedFence, Long> fencedVersions = new HashMap<>();
 
@@ -41,17 +44,8 @@ final class WriteMonitor {
 
     /** Returns the check of the response to a request that a node is about to handle. */
     Consumer<Response> observeCall(Request request) {
-        if (request instanceof Request.Write retry && retry.isRetry()) {
-            Placement placement = cluster.getTopology().findPlacement(retry.arcId());
-            if (placement == null || retry.arcEpoch() >= placement.arc().getEpoch()) {
-                retriedIds.add(retry.id());
-            }
-            return response -> countEviction(retry, response);
-        } else if (request instanceof Request.Write write) {
-            Placement placement = cluster.getTopology().findPlacement(write.arcId());
-            if (placement != null && write.arcEpoch() < placement.arc().getEpoch()) {
-                return response -> checkStaleWrite(write, placement.arc(), response);
-            }
+        if (request instanceof Request.Write write) {
+            return observeWrite(write);
         } else if (request instanceof ControllerRequest.Drain drain) {
             return response -> checkDrain(drain.nodeIds(), response);
         }
@@ -81,10 +75,29 @@ final class WriteMonitor {
         }
     }
 
-    private void countEviction(Request.Write retry, Response response) {
-        if (response instanceof Response.Refusal refusal
+    private Consumer<Response> observeWrite(Request.Write write) {
+        Consumer<Response> evictionCounter = response -> countEviction(write, response);
+        Placement placement = cluster.getTopology().findPlacement(write.arcId());
+        if (placement != null && write.arcEpoch() < placement.arc().getEpoch()) {
+            return evictionCounter.andThen(response -> checkStaleWrite(write, placement.arc(), response));
+        }
+        admissibleKeys.add(getResultKey(write.id()));
+        if (write.isRetry()) {
+            retriedIds.add(write.id());
+        }
+        return evictionCounter;
+    }
+
+    /** Returns the value under which a later attempt finds the recorded result. */
+    private static Record getResultKey(RequestId id) {
+        return id.key() == null ? id : id.key();
+    }
+
+    private void countEviction(Request.Write write, Response response) {
+        if (write.isRetry()
+                && response instanceof Response.Refusal refusal
                 && refusal.code() == ErrorCode.STALE_FLOOR
-                && evictedIds.add(retry.id())) {
+                && evictedIds.add(write.id())) {
             cluster.getEnvironment().coverage().increment("retries_after_eviction");
         }
     }
@@ -92,7 +105,9 @@ final class WriteMonitor {
     private void checkStaleWrite(Request.Write write, Arc arc, Response response) {
         cluster.getEnvironment().coverage().increment("stale_epoch_writes_checked");
         // A first attempt that its retry has overtaken gets the recorded result of that retry.
-        if (response instanceof Response.WriteResult && !retriedIds.contains(write.id())) {
+        boolean mayBeRecorded =
+                write.isRetry() ? admissibleKeys.contains(getResultKey(write.id())) : retriedIds.contains(write.id());
+        if (response instanceof Response.WriteResult && !mayBeRecorded) {
             throw new AssertionError(
                     "P6: arc " + arc.id() + " was on epoch " + arc.getEpoch() + " and accepted " + write);
         }
