@@ -165,8 +165,9 @@ public final class Node implements NodeEndpoint {
             when !isRunning ->
                 responder.accept(Response.Refusal.of(
                         ErrorCode.NOT_OWNER, "node " + context.nodeId() + " belongs to no cluster yet"));
-            case Request.Read read ->
-                reads.onRead(read, read.root() == null ? responder : readLatency.observeRead(responder));
+            case Request.Read read -> onRead(read, null, responder);
+            case Request.TentativeRead tentative -> onRead(tentative.read(), tentative.witnessId(), responder);
+            case Request.Probe probe -> responder.accept(Witness.answerClientProbe(context, replicas, probe));
             case BackupRequest backup -> crossArc.onBackupRequest(backup, responder);
             case Request.Write write -> writes.onWrite(write, responder);
             case Request.GetTopology get ->
@@ -185,8 +186,10 @@ public final class Node implements NodeEndpoint {
 
     @Override
     public void onRequestRefused(Request request) {
-        if (request instanceof Request.Read || request instanceof Request.Write) {
-            context.counters().increment(request instanceof Request.Read ? Counter.READS : Counter.WRITES);
+        if (request instanceof Request.Read || request instanceof Request.TentativeRead) {
+            context.counters().increment(Counter.READS);
+        } else if (request instanceof Request.Write) {
+            context.counters().increment(Counter.WRITES);
         }
     }
 
@@ -243,6 +246,10 @@ public final class Node implements NodeEndpoint {
     /** Returns the host of the controller, through which the simulator commits its own orders. */
     public ControllerHost getControllerHost() {
         return controller;
+    }
+
+    private void onRead(Request.Read read, @Nullable String clientWitnessId, Consumer<Response> responder) {
+        reads.onRead(read, clientWitnessId, read.root() == null ? responder : readLatency.observeRead(responder));
     }
 
     private void onPeerRequest(Request request, Consumer<Response> responder) {

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** A call from a client, or from a node that acts as one. It gets at most one {@link Response}. */
 public sealed interface Request
         permits Request.Read,
+                Request.TentativeRead,
+                Request.Probe,
                 Request.Write,
                 BackupRequest,
                 Request.GetTopology,
@@ -30,6 +32,15 @@ public sealed interface Request
      * @param arcEpoch {@link Arc#getEpoch} of the descriptor that the sender routed by
      */
     record Read(long arcId, long arcEpoch, @Nullable Position root, List<Scan> scans) implements Request {}
+
+    /**
+     * A read whose sender also sends a {@link Probe} to {@code witnessId}. A leader that forms a quorum with that node answers with a
+     * {@link Response.TentativeResult}. Any other node treats it as {@code read}.
+     */
+    record TentativeRead(Read read, String witnessId) implements Request {}
+
+    /** Asks a witness for a {@link Response.ProbeResult}. */
+    record Probe(long arcId) implements Request {}
 
     /**
      * An atomic write inside the subtree of {@code root}; the leader answers with a {@link Response.WriteResult}.

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The answer to a {@link Request}. A {@code topologyEpoch} above the caller's own means that it should fetch a delta. */
 public sealed interface Response
         permits Response.ReadResult,
+                Response.TentativeResult,
+                Response.ProbeResult,
                 Response.WriteResult,
                 Response.Refusal,
                 Response.TopologyResult,
@@ -37,6 +39,15 @@ public sealed interface Response
      */
     record ReadResult(long topologyEpoch, long appliedIndex, List<String> nodes, List<ScanResult> results)
             implements Response {}
+
+    /**
+     * A result that may be stale. It is linearizable only together with a {@link ProbeResult} for the same arc that was requested
+     * after the read began, has {@code witnessToken}, and has a term of at most {@code leaderTerm}.
+     */
+    record TentativeResult(ReadResult result, long leaderTerm, long witnessToken) implements Response {}
+
+    /** The replica instance on a witness, and its term. The token is 0 if the node has no replica. */
+    record ProbeResult(long token, long term) implements Response {}
 
     /** The write is durable. Every document that it stored has {@code version}. */
     record WriteResult(long topologyEpoch, long appliedIndex, long version) implements Response {}

@@ -114,6 +114,13 @@ abstract class ArcCall extends Call {
         }
         if (response instanceof Response.ReadResult result) {
             learnProgress(attempt, route, result.topologyEpoch(), result.appliedIndex(), nowNanos);
+        } else if (response instanceof Response.TentativeResult tentative) {
+            learnProgress(
+                    attempt,
+                    route,
+                    tentative.result().topologyEpoch(),
+                    tentative.result().appliedIndex(),
+                    nowNanos);
         } else if (response instanceof Response.WriteResult result) {
             learnProgress(attempt, route, result.topologyEpoch(), result.appliedIndex(), nowNanos);
         }

@@ -14,6 +14,10 @@ final class HedgePolicy {
     private long meanLatencyNanos;
     private int creditReads = READS_PER_HEDGE;
 
+    long getMeanLatencyNanos() {
+        return meanLatencyNanos;
+    }
+
     long getDelayNanos() {
         return Math.max(MIN_DELAY_NANOS, Math.min(DELAY_PER_MEAN_LATENCY * meanLatencyNanos, MAX_DELAY_NANOS));
     }

@@ -27,6 +27,9 @@ final class Peer {
 
     long nextPingNanos;
 
+    /** The mean latency of recent probes and tentative reads, which involve no other node. */
+    long meanRoundTripNanos;
+
     private long lastAnswerNanos = -1;
     private long lastTimelyReadNanos = -1;
     private boolean isDown;

@@ -75,6 +75,10 @@ final class QueueEstimate {
         }
     }
 
+    int getPendingCount() {
+        return pendingCount;
+    }
+
     boolean isShort() {
         return pendingCount < ALWAYS_ADMITTED_ATTEMPTS;
     }

@@ -34,6 +34,7 @@ public final class Router {
     private final Dispatcher dispatcher;
     private final RouteTable table;
     private final RouterContext context;
+    private final WitnessPolicy witnessPolicy;
     private final long clientId;
     private long writeCount;
     private long captureCount;
@@ -49,6 +50,7 @@ public final class Router {
         HedgePolicy hedgePolicy = new HedgePolicy();
         this.context = new RouterContext(
                 dispatcher, table, hedgePolicy, new ClusterMonitor(dispatcher, table, hedgePolicy, random));
+        this.witnessPolicy = new WitnessPolicy(context);
         this.clientId = random.nextLong();
     }
 
@@ -324,25 +326,28 @@ public final class Router {
             Arc enclosing = table.findEnclosing(plan.scans(), Scan::interval);
             return enclosing != null ? enclosing : table.getContaining(plan.root());
         };
-        dispatcher.start(new IdempotentCall(
-                context,
-                ArcTarget.ANY_OWNER,
-                arcFinder,
-                arc -> new Request.Read(arc.id(), arc.getEpoch(), plan.root(), plan.scans()),
-                timeoutNanos,
-                reply -> {
-                    if (reply.response() instanceof Response.ReadResult result) {
-                        onSuccess.accept(new Page(
-                                result.topologyEpoch(),
-                                mergeNodes(result.nodes(), reply.contactedNodes()),
-                                plan.createResults(result.results())));
-                    } else {
-                        onFailure.accept(createFailure(reply.response()));
-                    }
-                }));
+        Function<Arc, Request.Read> readFactory =
+                arc -> new Request.Read(arc.id(), arc.getEpoch(), plan.root(), plan.scans());
+        Consumer<ArcReply> callback = reply -> {
+            if (reply.response() instanceof Response.ReadResult result) {
+                onSuccess.accept(new Page(
+                        result.topologyEpoch(),
+                        mergeNodes(result.nodes(), reply.contactedNodes()),
+                        plan.createResults(result.results())));
+            } else {
+                onFailure.accept(createFailure(reply.response()));
+            }
+        };
+        Peer witness = witnessPolicy.selectWitness(arcFinder);
+        if (witness == null) {
+            dispatcher.start(new IdempotentCall(
+                    context, ArcTarget.ANY_OWNER, arcFinder, readFactory::apply, timeoutNanos, callback));
+        } else {
+            new WitnessCall(context, witness, arcFinder, readFactory, timeoutNanos, callback).startRead();
+        }
     }
 
-    private static List<String> mergeNodes(List<String> reported, List<String> contacted) {
+    static List<String> mergeNodes(List<String> reported, List<String> contacted) {
         return reported.containsAll(contacted)
                 ? reported
                 : Stream.concat(reported.stream(), contacted.stream())

@@ -62,7 +62,7 @@ import tools.jackson.databind.json.JsonMapper;
 class SecurityIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Set<String> READ_REQUESTS =
-            Set.of("Read", "GetTopology", "GetNodeStatus", "ConfirmTopology", "RankRoots");
+            Set.of("Read", "TentativeRead", "Probe", "GetTopology", "GetNodeStatus", "ConfirmTopology", "RankRoots");
     private static final Map<String, String> BODIES = Map.of(
             "/v1/read",
             "{\"coordinate\":\"users/1\"}",
@@ -125,7 +125,7 @@ class SecurityIT {
                 .contains("Write")
                 .hasSize(READ_REQUESTS.size() + 1);
         assertThat(findUnrefusedRequests(getOptions(prefixToken), ErrorCode.FORBIDDEN, _ -> true))
-                .containsExactly("GetTopology");
+                .containsExactlyInAnyOrder("GetTopology", "Probe");
     }
 
     @Test

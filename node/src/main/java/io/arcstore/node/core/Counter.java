@@ -17,6 +17,8 @@ public enum Counter {
     CACHE_MISSES,
     /** Reads confirmed without an established leader on this node. */
     LEADERLESS_READS,
+    /** Reads whose witness the client probed. */
+    TENTATIVE_READS,
     HEDGED_PROBES,
     REPEATED_PROBES,
     OVERLOAD_REFUSALS,

@@ -3,8 +3,10 @@ package io.arcstore.node.read;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.Response;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.Membership;
+import io.arcstore.raft.Voter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,10 @@ public abstract class ReadBarrier {
     /** The term of an attempt by an established leader, or 0. */
     long leaderTerm;
 
+    /** The seat that the current attempt counts as confirmed because the client probes it, or null. */
+    @Nullable
+    Voter clientWitness;
+
     long changeCount;
     long requiredIndex;
 
@@ -56,8 +62,24 @@ public abstract class ReadBarrier {
     /** {@code code} is NOT_OWNER, OVERLOADED or UNAVAILABLE. */
     protected abstract void onFailed(ErrorCode code, String reason);
 
+    /** Returns the node that the client probes itself, or null. A subclass that returns one must answer with {@link #createResponse}. */
+    protected @Nullable String findClientWitnessId() {
+        return null;
+    }
+
+    /** Returns {@code result}, as a tentative one if the barrier has passed on the condition that the client's witness confirms it. */
+    protected final Response createResponse(Response.ReadResult result) {
+        return clientWitness == null ? result : new Response.TentativeResult(result, leaderTerm, clientWitness.token());
+    }
+
     protected final ArcReplica getReplica() {
         return replica;
+    }
+
+    final void addNode(String nodeId) {
+        if (!nodes.contains(nodeId)) {
+            nodes.add(nodeId);
+        }
     }
 
     protected final List<String> getNodes() {

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes {@link ReadBarrier}s through their probes. The probes of one iteration of the event loop share one message per
@@ -173,8 +174,30 @@ public final class ReadConfirmer {
         barrier.visitedSeats = findSeats(barrier, context.nodeId(), ANY_TOKEN);
         barrier.confirmedSeats =
                 findSeats(barrier, context.nodeId(), raft.getSelf().token());
+        delegateProbeToClient(barrier);
         probingCount++;
         advance(barrier);
+    }
+
+    /** Counts the seat that the client probes as confirmed, if this node leads and forms a quorum with that seat. */
+    private void delegateProbeToClient(ReadBarrier barrier) {
+        barrier.clientWitness = null;
+        String witnessId = barrier.findClientWitnessId();
+        if (witnessId == null || barrier.leaderTerm == 0) {
+            return;
+        }
+        Membership membership = Objects.requireNonNull(barrier.membership);
+        for (Voter witness : membership.voters()) {
+            int seats = witness.isVacant() || !witness.nodeId().equals(witnessId)
+                    ? 0
+                    : findSeats(barrier, witnessId, witness.token());
+            if (seats != 0 && membership.hasQuorum(barrier.confirmedSeats | seats)) {
+                context.counters().increment(Counter.TENTATIVE_READS);
+                barrier.clientWitness = witness;
+                barrier.confirmedSeats |= seats;
+                barrier.addNode(witnessId);
+            }
+        }
     }
 
     private static long findLastAffecting(ReadBarrier barrier, ArcStateMachine machine) {
@@ -207,8 +230,9 @@ public final class ReadConfirmer {
         int bestScore = -1;
         for (int index = 0; index < membership.getSeatCount() && bestScore < BEST_WITNESS_SCORE; index++) {
             Voter seat = membership.getSeat(index);
-            int score =
-                    seat.isVacant() || (barrier.visitedSeats & 1 << index) != 0 ? -1 : getWitnessScore(seat.nodeId());
+            int score = seat.isVacant() || (barrier.visitedSeats & 1 << index) != 0
+                    ? -1
+                    : getWitnessScore(seat.nodeId(), barrier.findClientWitnessId());
             if (score > bestScore) {
                 bestId = seat.nodeId();
                 bestScore = score;
@@ -225,9 +249,7 @@ public final class ReadConfirmer {
         int seats = findSeats(barrier, bestId, ANY_TOKEN);
         barrier.pendingSeats |= seats;
         barrier.visitedSeats |= seats;
-        if (!barrier.nodes.contains(bestId)) {
-            barrier.nodes.add(bestId);
-        }
+        barrier.addNode(bestId);
         context.outbox().requestFlush();
         return true;
     }
@@ -247,13 +269,16 @@ public final class ReadConfirmer {
         return seats;
     }
 
-    /** Prefers a responsive witness, then one that gets a frame anyway. */
-    private int getWitnessScore(String nodeId) {
+    /** Prefers a responsive witness, then one that the client has contacted, then one that gets a frame anyway. */
+    private int getWitnessScore(String nodeId, @Nullable String clientWitnessId) {
         if (!context.peers().getState(nodeId).isReachable()) {
             return 0;
         }
         if (overdueRounds.containsKey(nodeId)) {
             return 1;
+        }
+        if (clientWitnessId != null) {
+            return nodeId.equals(clientWitnessId) ? BEST_WITNESS_SCORE : 2;
         }
         return openRounds.containsKey(nodeId) || context.outbox().hasMessagesFor(nodeId) ? BEST_WITNESS_SCORE : 2;
     }

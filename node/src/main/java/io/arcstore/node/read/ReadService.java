@@ -21,6 +21,7 @@ import io.arcstore.raft.Entry;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the reads of clients. */
 public final class ReadService {
@@ -49,7 +50,8 @@ public final class ReadService {
         this.crossArcReader = crossArcReader;
     }
 
-    public void onRead(Request.Read read, Consumer<Response> responder) {
+    /** {@code clientWitnessId} is the witness of a {@link Request.TentativeRead}, or null. */
+    public void onRead(Request.Read read, @Nullable String clientWitnessId, Consumer<Response> responder) {
         context.counters().increment(Counter.READS);
         if (!isValid(read)) {
             responder.accept(Response.Refusal.of(
@@ -63,7 +65,7 @@ public final class ReadService {
             responder.accept(refusals.createNotOwner(read.arcId(), read.root(), "has no replica of"));
             return;
         }
-        PendingRead pending = new PendingRead(replica, read, responder);
+        PendingRead pending = new PendingRead(replica, read, clientWitnessId, responder);
         if (pending.checkRoute(machine.getArc())) {
             confirmer.confirm(pending);
         }
@@ -86,16 +88,19 @@ public final class ReadService {
 
     private final class PendingRead extends ReadBarrier {
         private final Request.Read read;
+        private final @Nullable String clientWitnessId;
         private final Consumer<Response> responder;
         /** The descriptor that the route was last checked against. */
         private long checkedRevision;
 
-        PendingRead(ArcReplica replica, Request.Read read, Consumer<Response> responder) {
+        PendingRead(
+                ArcReplica replica, Request.Read read, @Nullable String clientWitnessId, Consumer<Response> responder) {
             super(
                     replica,
                     read.root() == null ? Entry.ALL_KEYS : read.root().getRootHash(),
                     context.getNanos() + ReadConfirmer.TIMEOUT_NANOS);
             this.read = read;
+            this.clientWitnessId = clientWitnessId;
             this.responder = responder;
         }
 
@@ -117,6 +122,11 @@ public final class ReadService {
                 refuseStaleEpoch(arc);
             }
             return false;
+        }
+
+        @Override
+        protected @Nullable String findClientWitnessId() {
+            return clientWitnessId;
         }
 
         @Override
@@ -148,8 +158,8 @@ public final class ReadService {
                 return;
             }
             getReplica().countRead();
-            responder.accept(new Response.ReadResult(
-                    context.topology().get().getEpoch(), machine.getAppliedIndex(), getNodes(), results));
+            responder.accept(createResponse(new Response.ReadResult(
+                    context.topology().get().getEpoch(), machine.getAppliedIndex(), getNodes(), results)));
         }
 
         private boolean enclosesScans(Extent extent) {

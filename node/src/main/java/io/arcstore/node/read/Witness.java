@@ -9,6 +9,8 @@ import io.arcstore.protocol.PeerMessage.ReadProbe;
 import io.arcstore.protocol.PeerMessage.ReadProbeReply;
 import io.arcstore.protocol.ProbeAnswer;
 import io.arcstore.protocol.ProbeQuery;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.Replica;
 import io.arcstore.raft.Voter;
@@ -34,6 +36,15 @@ public final class Witness {
             }
         }
         context.outbox().send(peerId, new ReadProbeReply(probe.round(), answers));
+    }
+
+    public static Response answerClientProbe(NodeContext context, ReplicaSet replicas, Request.Probe probe) {
+        context.counters().increment(Counter.READ_CONFIRMATIONS);
+        ArcReplica replica = replicas.find(probe.arcId());
+        return replica == null
+                ? new Response.ProbeResult(Voter.VACANT, 0)
+                : new Response.ProbeResult(
+                        replica.getRaft().getSelf().token(), replica.getRaft().getTerm());
     }
 
     private static ProbeAnswer answerQuery(Replica raft, ProbeQuery query) {

@@ -136,6 +136,7 @@ final class ClientSession implements Session {
     /** Returns whether {@code response} can be large, and reports no effect. */
     private static boolean isDroppable(Response response) {
         return response instanceof Response.ReadResult
+                || response instanceof Response.TentativeResult
                 || response instanceof Response.TopologyResult
                 || response instanceof Response.NodeStatus;
     }
@@ -178,7 +179,7 @@ final class ClientSession implements Session {
 
         @Override
         public boolean isRead() {
-            return request instanceof Request.Read;
+            return request instanceof Request.Read || request instanceof Request.TentativeRead;
         }
 
         @Override

@@ -49,11 +49,12 @@ public final class ClientAuthorizer {
         AccessToken current = resolveToken();
         switch (request) {
             case Request.Read read -> read.scans().forEach(scan -> current.requireInterval(scan.interval()));
+            case Request.TentativeRead tentative -> checkRequest(tentative.read());
             case Request.Write write -> {
                 current.requireRole(Role.WRITE);
                 write.mutations().forEach(mutation -> current.requireInterval(mutation.getInterval()));
             }
-            case Request.GetTopology _ -> current.requireRole(Role.READ);
+            case Request.GetTopology _, Request.Probe _ -> current.requireRole(Role.READ);
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
             case PieceRequest _, SurveyRequest _, ControllerRequest.Report _ ->

@@ -17,6 +17,8 @@ enum PlantedBug implements Runnable {
     SKIP_READ_PROBE,
     IGNORE_WITNESS_TERM,
     IGNORE_WITNESS_LOG,
+    IGNORE_PROBED_TERM,
+    IGNORE_PROBED_TOKEN,
     SKIP_EPOCH_CHECK_AT_APPLY,
     SKIP_FENCE_CHECK_AT_APPLY,
     RESUME_AROUND_PEER,
@@ -44,6 +46,11 @@ enum PlantedBug implements Runnable {
                                 .pop()));
             case SKIP_READ_PROBE -> List.of(replaceCalls("node.read.ReadConfirmer", "hasQuorum", 1));
             case IGNORE_WITNESS_TERM -> List.of(replaceCalls("node.read.ReadConfirmer", "term", 0L));
+            case IGNORE_PROBED_TERM -> List.of(replaceCalls("routing.WitnessCall", "term", 0L));
+            case IGNORE_PROBED_TOKEN ->
+                List.of(
+                        replaceCalls("routing.WitnessCall", "token", 0L),
+                        replaceCalls("node.read.ReadBarrier", "token", 0L));
             case IGNORE_WITNESS_LOG -> List.of(replaceCalls("node.read.Witness", "findLastAffecting", 0L));
             case SKIP_EPOCH_CHECK_AT_APPLY ->
                 List.of(replaceCalls("node.state.ArcStateMachine", "screenWrite", ConstantDescs.NULL));
@@ -73,6 +80,8 @@ enum PlantedBug implements Runnable {
             case SKIP_READ_PROBE,
                     IGNORE_WITNESS_TERM,
                     IGNORE_WITNESS_LOG,
+                    IGNORE_PROBED_TERM,
+                    IGNORE_PROBED_TOKEN,
                     KEEP_DOCUMENTS_AFTER_MOVE,
                     READ_THROUGH_TRANSACTION_LOCK,
                     SKIP_CROSS_ARC_VALIDATION -> "\"old\"";
@@ -103,6 +112,12 @@ enum PlantedBug implements Runnable {
                 runScript(new MigrationTest(), MigrationTest::removedReplicasThatReturnTogetherFormNoSecondCopy);
             case SKIP_READ_PROBE, IGNORE_WITNESS_TERM ->
                 runScript(new StaleReadTest(), StaleReadTest::leaderWhoseClockMissedThePauseServesNothingStale);
+            case IGNORE_PROBED_TERM ->
+                runScript(
+                        new TentativeReadTest(),
+                        TentativeReadTest::resultOfADeposedLeaderIsRejectedByTheTermOfTheWitness);
+            case IGNORE_PROBED_TOKEN ->
+                runScript(new TentativeReadTest(), TentativeReadTest::witnessWithoutAReplicaConfirmsNothing);
             case IGNORE_WITNESS_LOG ->
                 runScript(new StaleReadTest(), StaleReadTest::laggingFollowerWaitsForTheWriteThatItsWitnessHolds);
             case SKIP_EPOCH_CHECK_AT_APPLY ->
