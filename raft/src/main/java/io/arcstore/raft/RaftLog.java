@@ -17,6 +17,7 @@ public final class RaftLog {
     public static final long UNKNOWN_TERM = -1;
 
     private static final int INITIAL_CAPACITY = 16;
+    private static final byte[] NO_COMMAND = {};
 
     /** A ring buffer: entry {@code i} is in slot {@code i % length}. */
     private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
@@ -31,6 +32,9 @@ public final class RaftLog {
     private long lastIndex;
     private long commitIndex;
     private long currentTerm;
+
+    /** During startup, the entries up to this index may have lost their commands. */
+    private long discardedIndex;
 
     public long getBaseIndex() {
         return baseIndex;
@@ -129,11 +133,25 @@ public final class RaftLog {
         commitIndex = Math.max(Math.min(commitIndex, lastIndex), slice.commitIndex());
     }
 
+    /**
+     * During startup, frees the commands up to {@code appliedIndex}, except for the last {@code retainedBytes} of them. Their
+     * terms stay until {@link #attachToState}, because a later slice that found no term would discard the whole log.
+     */
+    public void discardAppliedCommands(long appliedIndex, long retainedBytes) {
+        long endIndex = Math.min(appliedIndex, lastIndex);
+        discardedIndex = Math.max(discardedIndex, baseIndex);
+        while (discardedIndex < endIndex && getByteCount(discardedIndex, endIndex) > retainedBytes) {
+            Entry entry = getEntry(++discardedIndex);
+            entries[getSlot(discardedIndex)] = new Entry(entry.term(), entry.key(), NO_COMMAND, entry.membership());
+        }
+    }
+
     /** Aligns the log with a state machine that has applied {@code index}. A log that lacks this entry is discarded. */
     public void attachToState(long index, long term, Membership membership) {
         if (getTerm(index) != term) {
             reset(index, term);
         }
+        compactTo(discardedIndex);
         baseMembership = membership;
         commitTo(index);
     }
@@ -208,6 +226,7 @@ public final class RaftLog {
         baseTerm = term;
         lastIndex = index;
         commitIndex = 0;
+        discardedIndex = 0;
     }
 
     private long getByteOffset(long index) {

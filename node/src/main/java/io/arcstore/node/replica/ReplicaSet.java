@@ -24,7 +24,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -56,17 +58,22 @@ public final class ReplicaSet {
 
     /** Opens the stored replicas. Each is a new instance, and so has no vote until the others admit it. */
     public void load(StoredMetadata metadata) {
-        unclaimedLogs.addLogs(context.log().replay());
+        List<ArcStateMachine> machines = new ArrayList<>();
+        Map<Long, Long> appliedIndexes = new HashMap<>();
         for (byte[] value : metadata.getValues(MetadataKind.ARC_STATE)) {
             Codec.Prefix<ArcState> stored = Codec.of(ArcState.class).decodePrefix(value);
             ArcState state = stored.value();
             ArcStateMachine machine =
                     new ArcStateMachine(context, state, context.store().createKeyspace(state.arc()));
             machine.loadSeals(Seals.decode(stored.suffix()));
-            metadata.getValues(MetadataKind.WRITE_RESULTS, state.arc().id())
+            metadata.removeValues(MetadataKind.WRITE_RESULTS, state.arc().id())
                     .forEach(chunk -> machine.getResults().load(chunk, true));
-            addReplica(machine, Replica.createToken(context.random()));
+            machines.add(machine);
+            appliedIndexes.put(state.arc().id(), state.appliedIndex());
         }
+        unclaimedLogs.addLogs(
+                context.log().replay(appliedIndexes, context.options().retainedLogBytes()));
+        machines.forEach(machine -> addReplica(machine, Replica.createToken(context.random())));
 
         for (byte[] value : metadata.getValues(MetadataKind.PARTIAL_SNAPSHOT)) {
             Arc arc = Codec.of(Arc.class).decode(value);

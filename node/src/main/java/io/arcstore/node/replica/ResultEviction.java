@@ -7,14 +7,17 @@ import io.arcstore.raft.Entry;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Frees the recorded write results of arcs that get no further write, which would otherwise evict them. The results are
- * replicated state, so the leader does it with a log entry.
+ * Frees the recorded write results of arcs that get no further write, which would otherwise evict them, and bounds the
+ * memory of the results of all arcs together. The results are replicated state, so the leader does both with log entries.
  */
 public final class ResultEviction {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** The heap that one result takes, with its index and unused capacity. */
     private static final int RESULT_BYTES = 128;
+
+    /** Any key other than {@link Entry#ALL_KEYS}, so that reads on followers do not wait for the entry. */
+    private static final long ENTRY_KEY = ~Entry.ALL_KEYS;
 
     private final NodeContext context;
     private final ReplicaSet replicas;
@@ -36,20 +39,27 @@ public final class ResultEviction {
                 .map(ArcReplica::findMachine)
                 .mapToLong(machine -> machine == null ? 0 : machine.getResults().getRequestCount())
                 .sum();
-        // The results may take as much memory as the retained log entries.
-        boolean isUrgent = resultCount
-                > Math.max(
-                        context.options().retainedLogBytes() / RESULT_BYTES,
-                        context.options().maxRecordedResults());
+        // The results may take as much memory as the retained log entries. Above twice that, age no longer protects
+        // them.
+        int maxArcCount = context.options().maxRecordedResults();
+        long budgetCount = Math.max(context.options().retainedLogBytes() / RESULT_BYTES, maxArcCount);
+        boolean isUrgent = resultCount > budgetCount;
+        int trimmedCount = resultCount > 2 * budgetCount
+                ? (int) Math.min(
+                        maxArcCount, 1 + budgetCount / replicas.getAll().size())
+                : Integer.MAX_VALUE;
         Command.EvictResults command =
                 new Command.EvictResults(context.scheduler().getWallClockMillis(), isUrgent);
         for (ArcReplica replica : replicas.getAll()) {
             ArcStateMachine machine = replica.findMachine();
-            if (machine != null
-                    && replica.getRaft().canPropose()
-                    && machine.getResults().isEvictionDue(command)) {
-                // Any key other than ALL_KEYS, so that reads on followers do not wait for the entry.
-                replica.propose(~Entry.ALL_KEYS, command, outcome -> {});
+            if (machine == null || !replica.getRaft().canPropose()) {
+                continue;
+            }
+            if (machine.getResults().getRequestCount() > trimmedCount) {
+                replica.propose(ENTRY_KEY, new Command.TrimResults(trimmedCount), outcome -> {});
+            }
+            if (machine.getResults().isEvictionDue(command)) {
+                replica.propose(ENTRY_KEY, command, outcome -> {});
             }
         }
     }

@@ -180,6 +180,10 @@ public final class ArcStateMachine {
                     results.applyEviction(eviction, appliedIndex + 1);
                     yield new Outcome.Completed();
                 }
+                case Command.TrimResults trim -> {
+                    results.trimRequestIds(trim.maxCount(), appliedIndex + 1);
+                    yield new Outcome.Completed();
+                }
                 case SetFence setFence -> applyFence(setFence.fence());
                 case SplitArc splitArc -> applySplit(splitArc.split(), entry.term(), workingSet, pieceConsumer);
                 case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);

@@ -28,6 +28,9 @@ public sealed interface Command {
     /** Evicts the write results that have expired. With {@code isUrgent}, those of request ids expire sooner. */
     record EvictResults(long timeMillis, boolean isUrgent) implements Command {}
 
+    /** Evicts the results of request ids, except for the newest {@code maxCount}. */
+    record TrimResults(int maxCount) implements Command {}
+
     /** Splits the arc, and makes {@code leader} lead the new arcs. It has no effect while a transaction is open. */
     record SplitArc(Split split, Voter leader) implements Command {}
 

@@ -106,6 +106,10 @@ public final class RecordedResults {
         byKey.evictResults(eviction.timeMillis() - KEY_RETENTION_MILLIS, Integer.MAX_VALUE, index);
     }
 
+    void trimRequestIds(int retainedCount, long index) {
+        byRequestId.evictResults(Long.MIN_VALUE, retainedCount, index);
+    }
+
     /** Encodes all results, for a snapshot or for the pieces of a split. */
     public byte[] encode() {
         byte[] requestIds = byRequestId.encodeSection();

@@ -45,12 +45,18 @@ public final class SharedLog {
         this.flushTask = flushTask;
     }
 
-    /** Returns the stored log of each arc. */
-    public Map<Long, RaftLog> replay() {
+    /**
+     * Returns the stored log of each arc. The stored log can exceed the heap, so of the entries up to {@code appliedIndexes}, by
+     * arc id, only {@code retainedBytes} are kept in total.
+     */
+    public Map<Long, RaftLog> replay(Map<Long, Long> appliedIndexes, long retainedBytes) {
+        long retainedBytesPerArc = retainedBytes / Math.max(1, appliedIndexes.size());
         Map<Long, RaftLog> logs = new LinkedHashMap<>();
         logStore.replay(bytes -> {
             LogRecord record = CODEC.decode(bytes);
-            logs.computeIfAbsent(record.arcId(), ignored -> new RaftLog()).replay(record.slice());
+            RaftLog log = logs.computeIfAbsent(record.arcId(), ignored -> new RaftLog());
+            log.replay(record.slice());
+            log.discardAppliedCommands(appliedIndexes.getOrDefault(record.arcId(), 0L), retainedBytesPerArc);
             bytesSinceCheckpoint += bytes.length;
         });
         return logs;

@@ -3,6 +3,7 @@ package io.arcstore.node.store;
 import io.arcstore.node.port.DocumentStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -20,9 +21,11 @@ public final class StoredMetadata {
                 values.subMap(kind.createKey(0, 0), kind.createKey(-1, -1)).values());
     }
 
-    /** Returns the values of one kind for one arc, in key order. */
-    public List<byte[]> getValues(MetadataKind kind, long arcId) {
-        return List.copyOf(values.subMap(kind.createKey(arcId, 0), kind.createKey(arcId, -1))
-                .values());
+    /** Returns the values of one kind for one arc, in key order, and stops holding them in memory. */
+    public List<byte[]> removeValues(MetadataKind kind, long arcId) {
+        Map<byte[], byte[]> range = values.subMap(kind.createKey(arcId, 0), kind.createKey(arcId, -1));
+        List<byte[]> removed = List.copyOf(range.values());
+        range.clear();
+        return removed;
     }
 }
