@@ -23,6 +23,9 @@ public sealed interface PieceRequest extends Request {
     record ReadPiece(long arcId, Extent extent, Position root, List<Scan> scans, long holdId, long holdNanos)
             implements PieceRequest {}
 
+    /** A linearizable read of one piece, without a hold. It is answered with a {@link Response.PieceResult}. */
+    record ReadSinglePiece(long arcId, Extent extent, Position root, List<Scan> scans) implements PieceRequest {}
+
     /** The first phase of a transaction, answered with a {@link Response.VoteResult}. */
     record PreparePiece(long arcId, Extent extent, TransactionId id, List<List<Mutation>> writes)
             implements PieceRequest {}

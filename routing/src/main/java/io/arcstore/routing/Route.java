@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class Route {
     /** The newest known descriptor with this id. */
     Arc arc;
-    /** The highest log index of the arc that any response has shown. */
+    /** The highest log index of the arc that a response or its descriptor has shown. */
     long floorIndex;
 
     @Nullable
@@ -34,6 +34,8 @@ final class Route {
 
     Route(Arc arc) {
         this.arc = arc;
+        // A piece inherits the evictions of its parent, so a floor of 0 would cost the first writes a refusal.
+        this.floorIndex = arc.splitEpoch() == 0 ? 0 : arc.firstIndex();
     }
 
     void setLeader(@Nullable String nodeId) {

@@ -12,15 +12,22 @@ final class ArcSizes {
     private static final double BASE_BYTES_PER_ARC = 256 << 10;
     /**
      * A piece of a split root counts as at most this many mean arcs. Otherwise, where that root is most of the data,
-     * all other roots and their traffic would move to the few nodes without a piece.
+     * all other roots and their traffic would move to the few nodes without a piece. Pieces are spread by their
+     * count, and only one below 256 MiB can exceed this ratio, which bounds the resulting imbalance.
      */
-    private static final double MAX_PIECE_RATIO = 15;
+    private static final double MAX_PIECE_RATIO = 2;
+
+    /**
+     * The bytes of another arc beyond this many mean arcs belong to one large root, and count only once that root is large
+     * enough to split. Otherwise a growing root would expel all other arcs from its nodes, which return after its split.
+     */
+    private static final double MAX_DENSE_ARC_RATIO = 3;
 
     private final Map<Long, ArcLoad> loads;
     private final double baseBytes;
     private final double bytesPerWidth;
     private final double documentsPerWidth;
-    private final double maxPieceSize;
+    private final double meanSize;
 
     ArcSizes(Collection<Placement> placements, Map<Long, ArcLoad> loads) {
         Usage reported = Usage.ZERO;
@@ -41,7 +48,7 @@ final class ArcSizes {
         this.baseBytes = BASE_BYTES_PER_ARC * Math.max(1, arcCount);
         this.bytesPerWidth = reportedWidth == 0 ? 0 : reported.byteCount() / reportedWidth;
         this.documentsPerWidth = reportedWidth == 0 ? 0 : reported.documentCount() / reportedWidth;
-        this.maxPieceSize = MAX_PIECE_RATIO * (bytesPerWidth + baseBytes) / Math.max(1, arcCount);
+        this.meanSize = (bytesPerWidth + baseBytes) / Math.max(1, arcCount);
     }
 
     /** Returns the reported load, or an estimate from the hash width. The controller's arc has no load. */
@@ -56,7 +63,11 @@ final class ArcSizes {
 
     double getSize(Arc arc) {
         double size = getLoad(arc).usage().byteCount() + baseBytes * HashRanges.getWidth(arc.extent());
-        return isPiece(arc) ? Math.min(size, maxPieceSize) : size;
+        if (isPiece(arc)) {
+            return Math.min(size, MAX_PIECE_RATIO * meanSize);
+        }
+        double expectedSize = Math.max(meanSize, (bytesPerWidth + baseBytes) * HashRanges.getWidth(arc.extent()));
+        return size - Math.min(Planner.MIN_ROOT_SPLIT_BYTES, Math.max(0, size - MAX_DENSE_ARC_RATIO * expectedSize));
     }
 
     static boolean isPiece(Arc arc) {

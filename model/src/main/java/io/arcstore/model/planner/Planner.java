@@ -12,6 +12,9 @@ import java.util.List;
  * those have completed.
  */
 public final class Planner {
+    /** A smaller root never loses its locality because of its size, however empty the cluster is. */
+    public static final int MIN_ROOT_SPLIT_BYTES = 256 << 20;
+
     private Planner() {}
 
     /** Plans for {@code topology}, whose members already show any addition, removal or change of weight. */

@@ -72,6 +72,18 @@ class HotspotPlanningTest {
                 .doesNotHaveDuplicates();
     }
 
+    @Test
+    void rootBelowTheSplitSizeDoesNotExpelTheOtherArcsOfItsNodes() {
+        ClusterModel cluster = new ClusterModel(24, 1).fillArcs(300e6, 1000, 0.1, random);
+        cluster.runUntilStable();
+        long arcId = cluster.getDataArcs().get(0).id();
+        cluster.loads.put(arcId, ClusterModel.createLoad(100e6, SELLER_WRITES_PER_SECOND));
+
+        cluster.runUntilStable();
+
+        assertThat(cluster.sumByNode(id -> 1).values()).allMatch(replicaCount -> replicaCount >= 50);
+    }
+
     private ClusterModel createCluster(int nodeCount, int zoneCount) {
         return new ClusterModel(nodeCount, zoneCount).fillArcs(1e9 * nodeCount, OTHER_WRITES_PER_SECOND, 0.1, random);
     }

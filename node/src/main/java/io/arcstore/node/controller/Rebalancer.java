@@ -1,6 +1,7 @@
 package io.arcstore.node.controller;
 
 import io.arcstore.model.ClusterState;
+import io.arcstore.model.planner.HashRanges;
 import io.arcstore.model.planner.Plan;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.ArrayList;
@@ -100,7 +101,10 @@ final class Rebalancer {
         } else if (nowNanos - lastExactNanos < EXACT_SIZES_TIMEOUT_NANOS) {
             return;
         }
-        if (plan.moves().isEmpty() || cluster.isRebalancing() || nowNanos - lastBalancedNanos >= MIN_IMBALANCE_NANOS) {
+        if (plan.moves().isEmpty()
+                || cluster.isRebalancing()
+                || movesNewPiece(result)
+                || nowNanos - lastBalancedNanos >= MIN_IMBALANCE_NANOS) {
             orders = plan.isEmpty() ? null : new PlanOrders(result.topology(), plan, reports);
         }
         // A member that has never reported may still be starting, and its share is then still to be moved.
@@ -110,6 +114,14 @@ final class Rebalancer {
                 && reports.isEveryMemberKnown(MemberCleanup.MOVE_TARGET_TIMEOUT_NANOS)) {
             completedClusterEpoch = cluster.updatedEpoch();
         }
+    }
+
+    /** A piece that has not moved since its split shares its nodes with its siblings, and grows while it waits. */
+    private static boolean movesNewPiece(PlanTask.Result result) {
+        return result.plan().moves().stream()
+                .map(move -> result.topology().getPlacement(move.arcId()).arc())
+                .anyMatch(arc -> arc.splitEpoch() > arc.moveEpoch()
+                        && HashRanges.findBoundaryInsideRoot(arc.extent()).isPresent());
     }
 
     private long getNanos() {

@@ -14,6 +14,7 @@ import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,6 +57,9 @@ public final class CrossArcService {
         switch (request) {
             case PieceRequest.ReadPiece read ->
                 pieceReader.onRead(read, read.root().getRootHash(), responder);
+            case PieceRequest.ReadSinglePiece(long arcId, Extent extent, Position root, List<Scan> scans) ->
+                pieceReader.onRead(
+                        new PieceRequest.ReadPiece(arcId, extent, root, scans, 0, 0), root.getRootHash(), responder);
             case PieceRequest.PreparePiece(long arcId, Extent extent, TransactionId id, List<List<Mutation>> writes) ->
                 participant.proposeStep(
                         arcId, id.root(), request, new Command.PrepareTransaction(id, extent, writes), responder);

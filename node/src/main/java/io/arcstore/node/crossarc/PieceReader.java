@@ -44,7 +44,10 @@ final class PieceReader {
         }
         PendingRead pending = new PendingRead(replica, read, rootHash, responder);
         ArcStateMachine machine = replica.findMachine();
-        if (machine != null && !read.scans().isEmpty() && replica.getRaft().isEstablishedLeader()) {
+        if (machine != null
+                && read.holdNanos() > 0
+                && !read.scans().isEmpty()
+                && replica.getRaft().isEstablishedLeader()) {
             // If this leader is deposed and its state is stale, the confirmed validation finds a later version.
             pending.onPassed(machine);
         } else {

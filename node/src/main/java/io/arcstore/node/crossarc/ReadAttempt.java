@@ -47,6 +47,9 @@ final class ReadAttempt {
     private int pendingCheckCount;
     private boolean hasStaleSeal;
 
+    /** Whether the only request so far is a linearizable read of one piece, which needs no validation. */
+    private boolean isSinglePiece;
+
     /** The objects that all attempts of a node share. */
     record Services(NodeContext context, PieceRouter router, ReadConfirmer confirmer, EmptyIntervals emptyIntervals) {}
 
@@ -63,7 +66,9 @@ final class ReadAttempt {
         this.callback = callback;
     }
 
-    void start(List<Scan> scans, List<Arc> pieces) {
+    /** With {@code expectsSinglePiece}, a first step that has only one piece takes no commit hold. */
+    void start(List<Scan> scans, List<Arc> pieces, boolean expectsSinglePiece) {
+        isSinglePiece = expectsSinglePiece;
         nodes.add(context.nodeId());
         scans.forEach(scan -> mergers.add(new ScanMerger(scan, pieces)));
         readNextPieces();
@@ -76,7 +81,10 @@ final class ReadAttempt {
                 readers.computeIfAbsent(piece, ignored -> new ArrayList<>()).add(merger);
             }
         }
-        if (readers.isEmpty()) {
+        isSinglePiece &= sealIndexes.isEmpty() && lastVersions.size() + readers.size() == 1;
+        if (readers.isEmpty() && isSinglePiece) {
+            sendResult();
+        } else if (readers.isEmpty()) {
             startValidation();
         } else {
             readPieces(readers, holdNanos, this::readNextPieces);
@@ -137,13 +145,15 @@ final class ReadAttempt {
 
     private void readPieces(Map<Arc, List<ScanMerger>> readers, long requestedHoldNanos, Runnable onUnchanged) {
         List<PieceRequest> requests = new ArrayList<>();
-        readers.forEach((piece, pieceMergers) -> requests.add(new PieceRequest.ReadPiece(
-                piece.id(),
-                piece.extent(),
-                root,
-                pieceMergers.stream().map(merger -> merger.clipScan(piece)).toList(),
-                holdId,
-                requestedHoldNanos)));
+        readers.forEach((piece, pieceMergers) -> {
+            List<Scan> scans =
+                    pieceMergers.stream().map(merger -> merger.clipScan(piece)).toList();
+            requests.add(
+                    isSinglePiece
+                            ? new PieceRequest.ReadSinglePiece(piece.id(), piece.extent(), root, scans)
+                            : new PieceRequest.ReadPiece(
+                                    piece.id(), piece.extent(), root, scans, holdId, requestedHoldNanos));
+        });
         router.callPieces(root, requests, responses -> {
             Iterator<Response> iterator = responses.iterator();
             for (Map.Entry<Arc, List<ScanMerger>> entry : readers.entrySet()) {

@@ -5,6 +5,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaSet;
@@ -99,6 +100,8 @@ final class ReadCoordinator {
         long startNanos = context.getNanos();
         long firstHoldNanos =
                 Math.clamp(HOLD_TO_ATTEMPT_RATIO * meanAttemptNanos, MIN_FIRST_HOLD_NANOS, MAX_FIRST_HOLD_NANOS);
+        // A long scan would hold commits for long, so it first tries without a hold.
+        boolean expectsSinglePiece = attemptIndex == 0 && ArcScanner.isOneLongScan(query.scans());
         Consumer<Response> onResponse = response -> {
             long elapsedNanos = Math.min(context.getNanos() - startNanos, MAX_FIRST_HOLD_NANOS);
             meanAttemptNanos += (elapsedNanos - meanAttemptNanos) / MEAN_WINDOW_ATTEMPTS;
@@ -112,6 +115,6 @@ final class ReadCoordinator {
             }
         };
         new ReadAttempt(services, query.home(), query.root(), firstHoldNanos << attemptIndex, onResponse)
-                .start(query.scans(), pieces);
+                .start(query.scans(), pieces, expectsSinglePiece);
     }
 }

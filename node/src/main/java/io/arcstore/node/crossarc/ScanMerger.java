@@ -1,28 +1,35 @@
 package io.arcstore.node.crossarc;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Stripe;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the results of one scan over the pieces of a root, and asks for only as many pieces as its limit needs. */
 final class ScanMerger {
+    /** A stripe is asked for its expected share of the limit, plus this many standard deviations. */
+    private static final int SHARE_DEVIATIONS = 4;
+
     private final Scan scan;
     private final Comparator<Position> order;
 
     /** In the order in which the scan enters them. */
-    private final Deque<Arc> unreadPieces;
+    private final List<Arc> unreadPieces;
+
+    /** The rest of the scan of each stripe that has more than the share that it was asked for. */
+    private final Map<Long, Scan> remainders = new HashMap<>();
 
     private final List<StoredDocument> documents = new ArrayList<>();
 
@@ -37,7 +44,7 @@ final class ScanMerger {
         this.unreadPieces = pieces.stream()
                 .filter(piece -> piece.extent().overlaps(scan.interval()))
                 .sorted(Comparator.comparing(this::getEntryPoint, order))
-                .collect(Collectors.toCollection(ArrayDeque::new));
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /**
@@ -75,12 +82,31 @@ final class ScanMerger {
     }
 
     Scan clipScan(Arc piece) {
-        return scan.withInterval(scan.interval().intersect(piece.extent().interval()));
+        Scan remainder = remainders.get(piece.id());
+        if (remainder != null) {
+            return remainder;
+        }
+        Stripe stripe = piece.extent().stripe();
+        Interval interval = scan.interval().intersect(piece.extent().interval());
+        double share =
+                (scan.limit() + 1.0) / (stripe == null || piece.extent().encloses(interval) ? 1 : stripe.count());
+        int limit = (int) Math.min(scan.limit(), Math.ceil(share + SHARE_DEVIATIONS * Math.sqrt(share)));
+        return new Scan(interval, scan.isDescending(), limit, scan.maxSegmentCount());
     }
 
     void addResult(Arc piece, ScanResult result) {
         documents.addAll(result.documents());
-        if (result.hasMore()) {
+        Scan part = clipScan(piece);
+        if (result.hasMore()
+                && part.limit() < scan.limit()
+                && result.documents().size() == part.limit()) {
+            remainders.put(
+                    piece.id(),
+                    scan.withInterval(part.interval())
+                            .continueAfter(result.documents().getLast().position()));
+            unreadPieces.add(piece);
+            unreadPieces.sort(Comparator.comparing(this::getEntryPoint, order));
+        } else if (result.hasMore()) {
             Position end = result.documents().isEmpty()
                     ? getEntryPoint(piece)
                     : getStartPoint(

@@ -1,6 +1,7 @@
 package io.arcstore.node.read;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs scans against the applied state of one arc, from the cache if it can. */
 public final class ArcScanner {
+    /** A scan of a piece with at least this limit counts as a page of a cursor, which is not read again. */
+    private static final int MIN_LONG_SCAN_LIMIT = 50;
+
     private static final int MAX_STORE_READS = 2048;
 
     private final NodeContext context;
@@ -53,11 +57,22 @@ public final class ArcScanner {
                     .readSnapshot(
                             view -> ScanExecutor.runScans(view, keyspace.lane(), scans, BufferedStore.MAX_SCAN_BYTES),
                             onRead);
+        } else if (isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
+            context.store()
+                    .readRoots(
+                            keyspace.lane(),
+                            new long[] {root.getRootHash()},
+                            view -> ScanExecutor.runScans(view, keyspace.lane(), scans, BufferedStore.MAX_SCAN_BYTES),
+                            onRead);
         } else {
             context.counters().increment(Counter.CACHE_MISSES);
             context.store().scanRoot(keyspace, root.getRootHash(), scans, onRead);
         }
         return true;
+    }
+
+    public static boolean isOneLongScan(List<Scan> scans) {
+        return scans.size() == 1 && scans.getFirst().limit() >= MIN_LONG_SCAN_LIMIT;
     }
 
     /** Returns the parts of {@code scans} that lie in the interval of {@code arc}. */

@@ -13,6 +13,7 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,6 +25,12 @@ public final class Refusals {
 
     private final NodeContext context;
     private final ReplicaSet replicas;
+
+    /** The last routes. A split refuses all queued writes of the arc at once, and each with the same ones. */
+    private @Nullable CachedRoutes cachedRoutes;
+
+    private record CachedRoutes(
+            long epoch, long arcId, long revision, @Nullable Position root, List<Arc> routes) {}
 
     public Refusals(NodeContext context, ReplicaSet replicas) {
         this.context = context;
@@ -84,7 +91,7 @@ public final class Refusals {
                 context.topology().get().getEpoch(),
                 machine == null ? 0 : machine.getAppliedIndex(),
                 replica == null ? null : findLiveLeader(replica),
-                isWrongRoute ? findRoutes(arcId, machine, root) : List.of());
+                isWrongRoute ? getRoutes(arcId, machine, root) : List.of());
     }
 
     private @Nullable String findLiveLeader(ArcReplica replica) {
@@ -94,6 +101,21 @@ public final class Refusals {
                                 || context.peers().getState(leaderId).isReachable())
                 ? leaderId
                 : null;
+    }
+
+    private List<Arc> getRoutes(long arcId, @Nullable ArcStateMachine machine, @Nullable Position root) {
+        long epoch = context.topology().get().getEpoch();
+        long revision = machine == null ? 0 : machine.getArc().revision();
+        CachedRoutes cached = cachedRoutes;
+        if (cached == null
+                || cached.epoch != epoch
+                || cached.arcId != arcId
+                || cached.revision != revision
+                || !Objects.equals(cached.root, root)) {
+            cached = new CachedRoutes(epoch, arcId, revision, root, findRoutes(arcId, machine, root));
+            cachedRoutes = cached;
+        }
+        return cached.routes;
     }
 
     /** The topology learns of a split or a move only later, and not at all while the controller is down. */

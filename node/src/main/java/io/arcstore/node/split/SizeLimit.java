@@ -2,13 +2,12 @@ package io.arcstore.node.split;
 
 import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
+import io.arcstore.model.planner.Planner;
 
 /** The size above which a root, or a piece of one, is split. */
 record SizeLimit(long maxBytes, double maxPaddedBytes) {
     /** Copying, compacting and scanning cost time per document, so small documents count as this large. */
     private static final long MIN_DOCUMENT_BYTES = 256;
-    /** A smaller root never loses its locality because of its size, however empty the cluster is. */
-    private static final long MIN_SPLIT_BYTES = 256 << 20;
 
     private static final double MEAN_ARC_RATIO = 2;
 
@@ -19,7 +18,7 @@ record SizeLimit(long maxBytes, double maxPaddedBytes) {
         return new SizeLimit(
                 topology.getSettings().maxArcBytes(),
                 canSpread
-                        ? Math.max((double) MIN_SPLIT_BYTES, MEAN_ARC_RATIO * meanPaddedArcBytes)
+                        ? Math.max(Planner.MIN_ROOT_SPLIT_BYTES, MEAN_ARC_RATIO * meanPaddedArcBytes)
                         : Double.POSITIVE_INFINITY);
     }
 

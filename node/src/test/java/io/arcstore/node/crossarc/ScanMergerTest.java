@@ -55,6 +55,24 @@ class ScanMergerTest {
         assertThat(readPieces).extracting(piece -> piece.extent().getLane()).containsExactlyInAnyOrder(1, 2, 3);
     }
 
+    @Test
+    void stripeWithMoreThanItsShareIsReadAgain() {
+        Arc stripe = createPieces().get(3);
+        List<StoredDocument> documents = createOrders(IntStream.range(0, 2000)
+                .filter(id -> id % 20 == 0 || stripe.extent().contains(encodeOrder(id))));
+        for (boolean isDescending : List.of(true, false)) {
+            Scan scan = new Scan(Interval.ofDescendants(ORDERS), isDescending, 300, 32);
+            ScanMerger merger = new ScanMerger(scan, createPieces());
+            assertThat(merger.clipScan(stripe).limit()).isLessThan(150);
+
+            List<Arc> readPieces = readPieces(merger, documents, () -> Integer.MAX_VALUE);
+
+            assertThat(readPieces).filteredOn(stripe::equals).hasSize(2);
+            assertThat(merger.createResult(Long.MAX_VALUE))
+                    .isEqualTo(runScan(scan, documents.stream(), Integer.MAX_VALUE));
+        }
+    }
+
     private static List<Arc> readPieces(
             ScanMerger merger, List<StoredDocument> documents, Supplier<Integer> maxCounts) {
         List<Arc> readPieces = new ArrayList<>();

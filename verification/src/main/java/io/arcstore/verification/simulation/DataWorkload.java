@@ -213,7 +213,11 @@ final class DataWorkload {
     }
 
     private SubringQuery drawOrdersQuery(String root, int depth) {
-        return SubringQuery.ofDescendants(root + "/orders", depth, random.nextInt(1, 8), random.nextBoolean())
+        return SubringQuery.ofDescendants(
+                        root + "/orders",
+                        depth,
+                        random.drawChance(0.2) ? 100 : random.nextInt(1, 8),
+                        random.nextBoolean())
                 .withBounds(drawBound(), drawBound());
     }
 
