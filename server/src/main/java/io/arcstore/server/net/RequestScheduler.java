@@ -15,6 +15,9 @@ import java.util.concurrent.TimeUnit;
  * <p>The backlog of a stall drains, and is served late. A queue that does not become empty indicates an overload, and gets
  * a shorter wait limit.
  *
+ * <p>Each connection also has a window of active reads, which starts small and grows while it is used. It bounds the results
+ * that are computed for a client before its socket shows that it has stopped reading.
+ *
  * <p>A connection is read only while its queue has not doubled within a period. Most of a flood therefore stays in the socket,
  * at no cost, until it is known whether its client reads the responses. See journal/node-overload.md.
  */
@@ -34,11 +37,16 @@ final class RequestScheduler {
     /** A connection with fewer waiting requests than this is read. */
     private static final int MIN_INPUT_LIMIT = 512;
 
+    private static final int INITIAL_READ_WINDOW = 32;
+    private static final int MAX_READ_WINDOW = MAX_ACTIVE_READS / 2;
+
     private final Scheduler scheduler;
-    /** Each queue with a request is either here or in {@link #blockedQueues}. */
+    private final int initialReadWindow;
+    private final int maxReadWindow;
+    /** Each queue with a request is either here or in {@link #suspendedQueues}. */
     private final Queue<ConnectionQueue> readyQueues = new ArrayDeque<>();
 
-    private final Set<ConnectionQueue> blockedQueues = new LinkedHashSet<>();
+    private final Set<ConnectionQueue> suspendedQueues = new LinkedHashSet<>();
     private Period period = new Period();
     private boolean isDispatchDeferred;
     private boolean isPeriodEndScheduled;
@@ -66,7 +74,10 @@ final class RequestScheduler {
         private final InputSwitch input;
         private long nonEmptySinceNanos;
         private int inputLimit = MIN_INPUT_LIMIT;
+        private int readWindow = initialReadWindow;
+        private ActiveReads activeReads = new ActiveReads(period);
         private boolean isBlocked;
+        private boolean isSuspended;
 
         private ConnectionQueue(InputSwitch input) {
             this.input = input;
@@ -74,12 +85,16 @@ final class RequestScheduler {
 
         void submitRequest(WaitingRequest request) {
             if (requests.isEmpty()) {
-                if (!isBlocked && readyQueues.isEmpty() && period.activeCount < MAX_ACTIVE_READS) {
+                if (canStart() && readyQueues.isEmpty() && period.activeCount < MAX_ACTIVE_READS) {
                     startRequest(request);
                     return;
                 }
                 nonEmptySinceNanos = request.getArrivalNanos();
-                (isBlocked ? blockedQueues : readyQueues).add(this);
+                if (canStart()) {
+                    readyQueues.add(this);
+                } else {
+                    suspendDispatch();
+                }
                 schedulePeriodEnd();
             }
             requests.add(request);
@@ -88,12 +103,40 @@ final class RequestScheduler {
 
         /** While {@code isNowBlocked}, the client would not receive a result, so none of its requests is started. */
         void setBlocked(boolean isNowBlocked) {
-            if (isBlocked && !isNowBlocked && blockedQueues.remove(this)) {
+            isBlocked = isNowBlocked;
+            resumeDispatch();
+            updateInput();
+        }
+
+        private boolean canStart() {
+            return !isBlocked && (activeReads.count < readWindow || activeReads.isOutdated());
+        }
+
+        private void suspendDispatch() {
+            isSuspended = true;
+            suspendedQueues.add(this);
+        }
+
+        private void resumeDispatch() {
+            if (isSuspended && canStart()) {
+                isSuspended = false;
+                suspendedQueues.remove(this);
                 readyQueues.add(this);
                 deferDispatch();
             }
-            isBlocked = isNowBlocked;
-            updateInput();
+        }
+
+        private void startRequest(WaitingRequest request) {
+            if (!request.isRead()) {
+                request.start(() -> {});
+                return;
+            }
+            if (activeReads.isOutdated()) {
+                activeReads = new ActiveReads(period);
+            }
+            activeReads.count++;
+            period.activeCount++;
+            request.start(activeReads);
         }
 
         private WaitingRequest removeOldest() {
@@ -119,33 +162,47 @@ final class RequestScheduler {
             return nowNanos - requests.element().getArrivalNanos()
                     > (isOverloaded ? MAX_OVERLOADED_WAIT_NANOS : MAX_WAIT_NANOS);
         }
-    }
 
-    private final class Period implements Runnable {
-        int activeCount;
+        /** The unanswered reads that this connection started in one period. It runs for each answer. */
+        private final class ActiveReads implements Runnable {
+            final Period startPeriod;
+            int count;
 
-        @Override
-        public void run() {
-            activeCount--;
-            deferDispatch();
+            ActiveReads(Period startPeriod) {
+                this.startPeriod = startPeriod;
+            }
+
+            boolean isOutdated() {
+                return !startPeriod.equals(period);
+            }
+
+            @Override
+            public void run() {
+                readWindow = Math.clamp(2L * count, readWindow, maxReadWindow);
+                count--;
+                startPeriod.activeCount--;
+                resumeDispatch();
+                deferDispatch();
+            }
         }
     }
 
+    private static final class Period {
+        int activeCount;
+    }
+
     RequestScheduler(Scheduler scheduler) {
+        this(scheduler, INITIAL_READ_WINDOW, MAX_READ_WINDOW);
+    }
+
+    RequestScheduler(Scheduler scheduler, int initialReadWindow, int maxReadWindow) {
         this.scheduler = scheduler;
+        this.initialReadWindow = initialReadWindow;
+        this.maxReadWindow = maxReadWindow;
     }
 
     ConnectionQueue createQueue(InputSwitch input) {
         return new ConnectionQueue(input);
-    }
-
-    private void startRequest(WaitingRequest request) {
-        if (request.isRead()) {
-            period.activeCount++;
-            request.start(period);
-        } else {
-            request.start(() -> {});
-        }
     }
 
     private void deferDispatch() {
@@ -166,8 +223,8 @@ final class RequestScheduler {
                 slotCount > 0 && !readyQueues.isEmpty(); ) {
             ConnectionQueue queue = readyQueues.remove();
             boolean isExpired = queue.isOldestExpired(nowNanos);
-            if (queue.isBlocked && !isExpired) {
-                blockedQueues.add(queue);
+            if (!queue.canStart() && !isExpired) {
+                queue.suspendDispatch();
                 continue;
             }
             WaitingRequest request = queue.removeOldest();
@@ -178,7 +235,7 @@ final class RequestScheduler {
                 request.refuse();
             } else {
                 slotCount -= request.isRead() ? 1 : 0;
-                startRequest(request);
+                queue.startRequest(request);
             }
         }
         if (period.activeCount < MAX_ACTIVE_READS) {
@@ -187,7 +244,7 @@ final class RequestScheduler {
     }
 
     private void schedulePeriodEnd() {
-        if (!isPeriodEndScheduled && !(readyQueues.isEmpty() && blockedQueues.isEmpty())) {
+        if (!isPeriodEndScheduled && !(readyQueues.isEmpty() && suspendedQueues.isEmpty())) {
             isPeriodEndScheduled = true;
             scheduler.schedule(PERIOD_NANOS, this::endPeriod);
         }
@@ -197,8 +254,9 @@ final class RequestScheduler {
         isPeriodEndScheduled = false;
         period = new Period();
         // The dispatch refuses the expired requests of the blocked queues, which releases their budget.
-        readyQueues.addAll(blockedQueues);
-        blockedQueues.clear();
+        suspendedQueues.forEach(queue -> queue.isSuspended = false);
+        readyQueues.addAll(suspendedQueues);
+        suspendedQueues.clear();
         readyQueues.forEach(ConnectionQueue::renewInputLimit);
         dispatchRequests();
         schedulePeriodEnd();

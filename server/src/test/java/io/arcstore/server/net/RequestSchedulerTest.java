@@ -19,7 +19,7 @@ class RequestSchedulerTest {
     private final Map<String, RequestScheduler.ConnectionQueue> queues = new HashMap<>();
     private final Map<String, Boolean> isReading = new HashMap<>();
     private final List<String> events = new ArrayList<>();
-    private final RequestScheduler scheduler = new RequestScheduler(loop);
+    private RequestScheduler scheduler = new RequestScheduler(loop, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
     @BeforeEach
     void occupyEverySlot() {
@@ -139,6 +139,46 @@ class RequestSchedulerTest {
         loop.advanceMillis(100);
         assertThat(events).hasSize(MAX_ACTIVE_READS + 1).containsOnly("start next");
         assertThat(loop.hasTimers()).isFalse();
+    }
+
+    @Test
+    void floodsThatAreNeverReadGetOneWindowEachAndDelayNoOtherConnection() {
+        useProductionWindows();
+        for (int index = 0; index < 12; index++) {
+            submitRequests("flooding" + index, 1000);
+        }
+        submitRequests("quiet", 1);
+        assertThat(events).hasSize(12 * 32 + 1).endsWith("start quiet");
+
+        queues.values().forEach(queue -> queue.setBlocked(true));
+        answerReads(activeReads.size());
+        loop.advanceMillis(2000);
+        assertThat(activeReads).isEmpty();
+    }
+
+    @Test
+    void aUsedWindowDoublesUntilItCoversHalfOfTheSlots() {
+        useProductionWindows();
+        submitRequests("busy", 10_000);
+
+        for (int expectedWindow : List.of(32, 64, 128, 256, 512, 1024, 1024)) {
+            assertThat(activeReads).hasSize(expectedWindow);
+            answerReads(expectedWindow);
+        }
+    }
+
+    @Test
+    void unansweredReadsFillAWindowForOnePeriodOnly() {
+        useProductionWindows();
+        submitRequests("busy", 64);
+        loop.advanceMillis(100);
+
+        assertThat(activeReads).hasSize(64);
+    }
+
+    private void useProductionWindows() {
+        activeReads.clear();
+        scheduler = new RequestScheduler(loop);
     }
 
     private void answerReads(int count) {
