@@ -48,3 +48,17 @@ one of six nodes with nftables, drained or not, and with or without a gateway on
 arc got `DRAINING`, other writes and all reads succeeded, and resume named the peer. The 189 writes on the peer's side ended as
 `OUTCOME_UNKNOWN`, and no fenced document changed its version. `drain` took 4.6 to 4.7 s and a refused `resume` 2.2 to 2.6 s; both
 wait for the silent peer's status until a timeout.
+
+## 1,000 real processes
+
+125 machines with eight nodes and four cores each. The command used to connect to every node for its report, and took 6.4 to 6.9 s for 60 nodes and 11 s for all.
+Now the controller, which has those connections already, polls the members. In the same step the command stopped fetching the whole topology three times, and
+the relays of an epoch were spread over the machines and encode it once; the first eight relays had all been on one machine. Three rounds on a new, empty cluster, without a class archive:
+
+| Seconds | First | Second | Third |
+|---|---|---|---|
+| `drain` of 60, `resume` | 6.8, 3.3 | 3.8, 3.0 | 3.0, 2.7 |
+| `drain --all`, `resume` | 6.4, 7.0 | 5.4, 5.3 | 6.0, 4.7 |
+
+No live node was listed as unconfirmed. `--all` takes 79 epochs, half of which only copy the reported fences into the rows. The reports already prove those commits, so a
+caller no longer waits for these epochs when there are several, and the next epoch follows within 5 ms of a commit instead of 15. Larger epochs were not tried, since each blocks every event loop.

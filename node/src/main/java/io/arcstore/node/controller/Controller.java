@@ -19,7 +19,7 @@ public final class Controller {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** The time to the next tick while a large change is spread over several epochs. */
-    private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** The time to the next tick while a caller waits for fences. */
     private static final long AWAITED_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

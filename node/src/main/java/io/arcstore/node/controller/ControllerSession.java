@@ -13,6 +13,9 @@ final class ControllerSession {
     /** A longer gap between two ticks means that this process was paused, not that the others were silent. */
     private static final long MAX_TICK_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Limits the scans of all rows while a commit is in progress. */
+    private static final long FENCE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final ControllerHost host;
     private final TopologyWriter writer;
     private final ReportTable reports;
@@ -22,17 +25,19 @@ final class ControllerSession {
     private final PlanPreviews previews;
     private final MemberCleanup cleanup;
     private long lastTickNanos;
+    private long lastFenceCheckNanos;
 
     ControllerSession(ControllerHost host) {
         this.host = host;
         writer = new TopologyWriter(host, host.getControllerTerm());
         reports = new ReportTable(host);
-        drainProtocol = new DrainProtocol(host, writer);
+        drainProtocol = new DrainProtocol(host, writer, reports);
         rebalancer = new Rebalancer(host, reports);
         splitOrders = new SplitOrders(host, reports);
         previews = new PlanPreviews(host, writer, reports);
         cleanup = new MemberCleanup(reports);
         lastTickNanos = host.getScheduler().getNanos();
+        lastFenceCheckNanos = lastTickNanos;
     }
 
     boolean isLeading() {
@@ -78,7 +83,10 @@ final class ControllerSession {
             reports.resetSilence();
         }
         lastTickNanos = nowNanos;
-        drainProtocol.answerWaiters();
+        if (writer.isIdle() || nowNanos - lastFenceCheckNanos >= FENCE_CHECK_INTERVAL_NANOS) {
+            lastFenceCheckNanos = nowNanos;
+            drainProtocol.answerWaiters();
+        }
         if (!writer.isIdle()) {
             return true;
         }

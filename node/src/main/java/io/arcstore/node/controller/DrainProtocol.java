@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -29,22 +30,28 @@ import java.util.stream.Collectors;
  * <p>A row without a pending fence covers the pieces of a split too. If the arc committed the fence first, the pieces
  * inherit it. If it split first, the descriptor that reports the fence also reports the split, and the epoch that folds
  * it adds the pieces with the fence pending.
+ *
+ * <p>If folding the reported fences would take several more epochs, the callers do not wait for those: the reports prove the commits.
  */
 final class DrainProtocol {
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long FOLD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** Further callers get the current progress at once. */
     private static final int MAX_WAITERS = 64;
 
     private final ControllerHost host;
     private final TopologyWriter writer;
+    private final ReportTable reports;
     private final List<Waiter> waiters = new ArrayList<>();
 
     /** The last change of the cluster state for which every fence is ordered. Moves and splits keep it so. */
     private long orderedClusterEpoch;
 
-    DrainProtocol(ControllerHost host, TopologyWriter writer) {
+    DrainProtocol(ControllerHost host, TopologyWriter writer, ReportTable reports) {
         this.host = host;
         this.writer = writer;
+        this.reports = reports;
     }
 
     void drain(ControllerRequest.Drain request, Consumer<Response> responder) {
@@ -62,6 +69,11 @@ final class DrainProtocol {
         }
         if (checked.getCluster().updatedEpoch() > requestEpoch) {
             responder.accept(TopologyWriter.toRefusal(createStaleRequestError(checked, requestEpoch)));
+            return;
+        }
+        if (writer.isLeading() && !reports.findUnfoldedFences().isEmpty()) {
+            // The epochs that fold these fences would invalidate the check.
+            host.getScheduler().schedule(FOLD_POLL_NANOS, () -> resume(requestEpoch, responder));
             return;
         }
         pollMembers(checked, checked.getEpoch(), statuses -> findBlockers(checked, statuses), blockers -> {
@@ -101,16 +113,20 @@ final class DrainProtocol {
         TopologyDraft latest = new TopologyDraft(host.getTopology());
         long nowNanos = host.getScheduler().getNanos();
         Collection<Placement> rows = latest.getBase().getPlacements();
-        boolean isFinished = !writer.isLeading()
-                || (rows.stream().noneMatch(Placement::isFencePending)
-                        && rows.stream().noneMatch(latest::needsFenceOrder));
+        boolean areAllOrdered = rows.stream().noneMatch(latest::needsFenceOrder);
+        Set<Long> unfoldedArcIds = areAllOrdered ? reports.findUnfoldedFences() : Set.of();
+        Set<Long> committedArcIds = unfoldedArcIds.size() > TopologyDraft.MAX_ROWS ? unfoldedArcIds : Set.of();
+        Predicate<Placement> isPending = row ->
+                row.isFencePending() && !committedArcIds.contains(row.arc().id());
+        boolean isFinished =
+                !writer.isLeading() || (areAllOrdered && rows.stream().noneMatch(isPending));
         List<Waiter> due = waiters.stream()
                 .filter(waiter -> isFinished || nowNanos - waiter.deadlineNanos() >= 0)
                 .toList();
         if (!due.isEmpty()) {
             waiters.removeAll(due);
             host.compute(
-                    () -> getProgress(latest),
+                    () -> getProgress(latest, isPending),
                     progress -> due.forEach(waiter -> waiter.responder().accept(progress)));
         }
     }
@@ -232,14 +248,14 @@ final class DrainProtocol {
                         + topology.getCluster().updatedEpoch());
     }
 
-    private static ControllerResponse.FenceProgress getProgress(TopologyDraft latest) {
+    private static ControllerResponse.FenceProgress getProgress(TopologyDraft latest, Predicate<Placement> isPending) {
         Topology topology = latest.getBase();
         int fencedArcCount = 0;
         List<Long> pendingArcIds = new ArrayList<>();
         for (Placement row : topology.getPlacements()) {
             boolean needsOrder = latest.needsFenceOrder(row);
             fencedArcCount += row.desiredFence().isClosed() != needsOrder ? 1 : 0;
-            if (needsOrder || row.isFencePending()) {
+            if (needsOrder || isPending.test(row)) {
                 pendingArcIds.add(row.arc().id());
             }
         }

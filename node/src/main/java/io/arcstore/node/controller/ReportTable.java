@@ -7,9 +7,11 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,21 @@ final class ReportTable {
                 replicas.remove();
             }
         }
+    }
+
+    /** Returns the arcs that have reported the fence that their rows still show as pending, and no split. */
+    Set<Long> findUnfoldedFences() {
+        Topology topology = host.getTopology();
+        Set<Long> arcIds = new HashSet<>();
+        unfoldedDescriptors.forEach((arcId, replica) -> {
+            Placement row = topology.getPlacement(arcId);
+            if (row.isFencePending()
+                    && replica.arc().fence().equals(row.desiredFence())
+                    && replica.arc().splitEpoch() == row.arc().splitEpoch()) {
+                arcIds.add(arcId);
+            }
+        });
+        return arcIds;
     }
 
     /** Returns the recent report of the leader of an arc, if it describes the revision in {@code row}. */

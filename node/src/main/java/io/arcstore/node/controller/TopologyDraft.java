@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** The next epoch while it is being edited. Every edit of a row keeps the invariants of {@link Placement}. */
 final class TopologyDraft {
     /** Every node decodes, stores and relays an epoch on its event loop, so a larger change is spread over several. */
-    private static final int MAX_ROWS = 512;
+    static final int MAX_ROWS = 512;
 
     private final Topology base;
     private final Map<Long, Placement> changedRows = new TreeMap<>();

@@ -3,6 +3,7 @@ package io.arcstore.node.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse.FenceProgress;
@@ -39,6 +40,25 @@ class LargeClusterTest {
     }
 
     @Test
+    void largeDrainSucceedsOnceEveryArcHasReportedAndCanBeResumedAtOnce() {
+        FakeCluster cluster = new FakeCluster(6, 1, 32_000);
+        List<String> nodeIds =
+                IntStream.rangeClosed(1, 6).mapToObj(index -> "n" + index).toList();
+
+        FenceProgress progress = awaitFinalProgress(
+                cluster, new ControllerRequest.Drain(cluster.getTopology().getEpoch(), nodeIds));
+
+        assertThat(cluster.history.get((int) progress.epoch() - 1).getPlacements())
+                .anyMatch(Placement::isFencePending);
+        assertThat(cluster.arcs.values())
+                .filteredOn(arc -> arc.descriptor.fence().isClosed())
+                .hasSize(32_000);
+        awaitFences(cluster, new ControllerRequest.Resume(cluster.getTopology().getEpoch()));
+        assertThat(cluster.arcs.values())
+                .noneMatch(arc -> arc.descriptor.fence().isClosed());
+    }
+
+    @Test
     void theNextLeaderOrdersTheFencesThatADrainHadNotOrderedYet() {
         FakeCluster cluster = new FakeCluster(6, 1, 6000);
         cluster.send(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), List.of("n2")));
@@ -68,11 +88,16 @@ class LargeClusterTest {
 
     private static Duration awaitFences(FakeCluster cluster, ControllerRequest request) {
         long startNanos = cluster.getNanos();
+        awaitFinalProgress(cluster, request);
+        return Duration.ofNanos(cluster.getNanos() - startNanos);
+    }
+
+    private static FenceProgress awaitFinalProgress(FakeCluster cluster, ControllerRequest request) {
         FenceProgress progress = (FenceProgress) cluster.call(request);
         while (!progress.pendingArcIds().isEmpty()) {
             progress = (FenceProgress) cluster.call(new ControllerRequest.AwaitFences(progress.epoch()));
         }
-        return Duration.ofNanos(cluster.getNanos() - startNanos);
+        return progress;
     }
 
     private static void assertEpochsAreSmall(FakeCluster cluster) {
