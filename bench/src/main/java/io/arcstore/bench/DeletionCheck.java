@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 record DeletionCheck(ArcstoreClient client, String seller, Marketplace marketplace, BulkRunner runner) {
     private static final int MAX_DELETED_COUNT = 1_000_000;
     private static final int READ_COUNT = 1000;
+    private static final Duration WARMUP = Duration.ofSeconds(5);
     private static final Duration RECLAIM_TIMEOUT = Duration.ofMinutes(2);
     /** The wait for disk space ends when no more than this fraction of the growth remains. */
     private static final double RECLAIMED_FRACTION = 0.1;
@@ -25,18 +26,19 @@ record DeletionCheck(ArcstoreClient client, String seller, Marketplace marketpla
     GiantSellerReport.Deletion deleteOrders(LongSupplier diskBytes, long initialDiskBytes) throws InterruptedException {
         long[] ids = marketplace.checker().getAcknowledgedOrderIds(Root.TOP_SELLER);
         int deletedCount = Math.min(MAX_DELETED_COUNT, ids.length / 2);
-        Report.Latency before = measureLastOrders(ids, 0);
+        Report.Latency before = measureAfterWarmup(ids, 0);
         long grownDiskBytes = diskBytes.getAsLong();
         runner.runAll(
                 "deleted orders",
                 Arrays.stream(ids, 0, deletedCount).iterator(),
                 id -> BulkRunner.retryCall(() -> client.deleteAsync(seller + "/" + Keys.toPath(id))));
-        Report.Latency after = measureLastOrders(ids, deletedCount);
+        Report.Latency first = measureLastOrders(ids, deletedCount);
+        Report.Latency after = measureAfterWarmup(ids, deletedCount);
 
         long startNanos = System.nanoTime();
         client.deleteSubtree(seller + "/orders");
         double deleteMillis = (System.nanoTime() - startNanos) / 1e6;
-        Report.Latency empty = measureLastOrders(ids, ids.length);
+        Report.Latency empty = measureAfterWarmup(ids, ids.length);
         Instant deadline = Instant.now().plus(RECLAIM_TIMEOUT);
         while (diskBytes.getAsLong() - initialDiskBytes > RECLAIMED_FRACTION * (grownDiskBytes - initialDiskBytes)
                 && Instant.now().isBefore(deadline)) {
@@ -46,12 +48,20 @@ record DeletionCheck(ArcstoreClient client, String seller, Marketplace marketpla
         return new GiantSellerReport.Deletion(
                 deletedCount,
                 before,
+                first,
                 after,
                 empty,
                 deleteMillis,
                 initialDiskBytes,
                 grownDiskBytes,
                 diskBytes.getAsLong());
+    }
+
+    private Report.Latency measureAfterWarmup(long[] ids, int firstIndex) {
+        for (Instant end = Instant.now().plus(WARMUP); Instant.now().isBefore(end); ) {
+            measureLastOrders(ids, firstIndex);
+        }
+        return measureLastOrders(ids, firstIndex);
     }
 
     /** Reads the last orders, one read at a time, and expects those of {@code ids} from {@code firstIndex}. */

@@ -35,10 +35,11 @@ public record GiantSellerReport(
     /** The passes of a cursor. {@code lastEpochCount} is the number of placement epochs during the last pass. */
     public record Paging(int passCount, long lastOrderCount, long lastEpochCount, long errorCount) {}
 
-    /** Reads of the last 10 orders: before any delete, after {@code deletedCount} newer ones, and after all orders. */
+    /** Reads of the last 10 orders: before any delete, after {@code deletedCount} newer ones, and after all orders. All but {@code firstReadsAfter} follow 5 s of such reads. */
     public record Deletion(
             int deletedCount,
             Report.Latency readsBefore,
+            Report.Latency firstReadsAfter,
             Report.Latency readsAfter,
             Report.Latency readsWhenEmpty,
             double recursiveDeleteMs,
@@ -58,6 +59,7 @@ public record GiantSellerReport(
         trafficAfterGrowth.operations().forEach((name, latency) -> ReportText.appendRow(text, name, latency));
         ReportText.appendHeader(text, "last 10 orders");
         ReportText.appendRow(text, "none deleted", deletion.readsBefore);
+        ReportText.appendRow(text, "just after the deletes", deletion.firstReadsAfter);
         ReportText.appendRow(text, deletion.deletedCount + " deleted", deletion.readsAfter);
         ReportText.appendRow(text, "all deleted", deletion.readsWhenEmpty);
         text.format(
