@@ -4,10 +4,10 @@ import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.MetadataKind;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 
 /**
@@ -41,13 +41,15 @@ final class ResultRing {
 
     private final Kind kind;
 
-    /** From the hash of an id to the number of its result. */
-    private final Long2LongOpenHashMap numbersByHash = new Long2LongOpenHashMap();
-
     /** The highest log index in each stored chunk. */
     private final Deque<Long> chunkIndexes = new ArrayDeque<>();
 
     private long[] ring = new long[MIN_CAPACITY * FIELD_COUNT];
+    /** For each hash bucket, the number of its newest result. A chain ends at an evicted number, so eviction skips it. */
+    private long[] newestNumbers = createBuckets(MIN_CAPACITY);
+    /** For each slot of the ring, the number of the previous result of the same bucket. */
+    private long[] previousNumbers = new long[MIN_CAPACITY];
+
     private long firstNumber;
     private long firstUnstoredNumber;
     private long nextNumber;
@@ -56,7 +58,6 @@ final class ResultRing {
     ResultRing(Kind kind, long evictedIndex) {
         this.kind = kind;
         this.evictedIndex = evictedIndex;
-        numbersByHash.defaultReturnValue(NO_RESULT);
     }
 
     long getEvictedIndex() {
@@ -69,7 +70,15 @@ final class ResultRing {
 
     /** Returns the number of the newest result whose id has the same hash, or {@link #NO_RESULT}. */
     long findNumber(long idHigh, long idLow) {
-        return numbersByHash.get(hashId(idHigh, idLow));
+        long hash = hashId(idHigh, idLow);
+        for (long number = newestNumbers[getBucket(hash)];
+                number >= firstNumber;
+                number = previousNumbers[getSlot(number)]) {
+            if (hashResult(number) == hash) {
+                return number;
+            }
+        }
+        return NO_RESULT;
     }
 
     boolean hasId(long number, long idHigh, long idLow) {
@@ -96,13 +105,11 @@ final class ResultRing {
                         || hasResultBefore(cutoffMillis)
                         || getField(firstNumber, INDEX) == evictedIndex)) {
             evictedIndex = getField(firstNumber, INDEX);
-            numbersByHash.remove(hashId(getField(firstNumber, ID_HIGH), getField(firstNumber, ID_LOW)), firstNumber);
             firstNumber++;
         }
         int capacity = Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(getCount()));
         if (4 * capacity * FIELD_COUNT <= ring.length) {
             resizeRing(capacity * FIELD_COUNT);
-            numbersByHash.trim(capacity);
         }
     }
 
@@ -157,7 +164,13 @@ final class ResultRing {
             resizeRing(2 * ring.length);
         }
         System.arraycopy(fields, 0, ring, getOffset(ring, nextNumber), FIELD_COUNT);
-        numbersByHash.put(hashId(fields[ID_HIGH], fields[ID_LOW]), nextNumber++);
+        indexResult(nextNumber++);
+    }
+
+    private void indexResult(long number) {
+        int bucket = getBucket(hashResult(number));
+        previousNumbers[getSlot(number)] = newestNumbers[bucket];
+        newestNumbers[bucket] = number;
     }
 
     private void resizeRing(int length) {
@@ -166,6 +179,29 @@ final class ResultRing {
             System.arraycopy(ring, getOffset(ring, number), resized, getOffset(resized, number), FIELD_COUNT);
         }
         ring = resized;
+        previousNumbers = new long[length / FIELD_COUNT];
+        newestNumbers = createBuckets(previousNumbers.length);
+        for (long number = firstNumber; number < nextNumber; number++) {
+            indexResult(number);
+        }
+    }
+
+    private static long[] createBuckets(int capacity) {
+        long[] buckets = new long[2 * capacity];
+        Arrays.fill(buckets, NO_RESULT);
+        return buckets;
+    }
+
+    private int getBucket(long hash) {
+        return (int) HashCommon.mix(hash) & (newestNumbers.length - 1);
+    }
+
+    private int getSlot(long number) {
+        return (int) (number & (previousNumbers.length - 1));
+    }
+
+    private long hashResult(long number) {
+        return hashId(getField(number, ID_HIGH), getField(number, ID_LOW));
     }
 
     private byte[] encodeFrom(long startNumber) {

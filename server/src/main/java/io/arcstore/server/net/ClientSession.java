@@ -157,6 +157,7 @@ final class ClientSession implements Session {
             shared.metrics().countError(refusal.code().name());
         }
         connection.send(output -> Frames.writeFrame(Frames.RESPONSE, new ResponseFrame(callId, response), output));
+        connection.flushIfLarge();
     }
 
     /** One authorized request, until its response. */

@@ -30,6 +30,8 @@ final class Connection extends ByteToMessageDecoder {
     /** The first buffer of an iteration; later ones are larger. A frame of up to half this size never makes one grow. */
     private static final int OUTPUT_BUFFER_BYTES = 32 << 10;
 
+    private static final int EARLY_FLUSH_BYTES = 3 * OUTPUT_BUFFER_BYTES;
+
     private final ConnectionSet connections;
     private final NodeLoop loop;
     private final Queue<ByteBuf> fullBuffers = new ArrayDeque<>();
@@ -112,16 +114,27 @@ final class Connection extends ByteToMessageDecoder {
             return;
         }
         queueOpenBuffer();
+        writeFullBuffers(channel);
+    }
+
+    /** Sends a large output before the iteration ends, while the kernel can still copy it from the processor's cache. */
+    void flushIfLarge() {
+        if (unsentBytes >= EARLY_FLUSH_BYTES && blockedBytes == 0 && !isClosed && channel != null) {
+            writeFullBuffers(channel);
+        }
+    }
+
+    private void writeFullBuffers(SocketChannel socket) {
         while (!fullBuffers.isEmpty()) {
             ByteBuf buffer = fullBuffers.remove();
             int capacity = buffer.capacity();
-            var _ = channel.write(buffer).addListener(_ -> {
+            var _ = socket.write(buffer).addListener(_ -> {
                 outputTicks = 0;
                 blockedBytes = Math.max(0, blockedBytes - capacity);
                 addUnsentBytes(-capacity);
             });
         }
-        channel.flush();
+        socket.flush();
         blockedBytes = unsentBytes;
         session.onUnsentBytesChanged();
     }
