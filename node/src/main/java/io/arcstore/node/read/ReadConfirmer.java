@@ -13,6 +13,7 @@ import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.Replica;
 import io.arcstore.raft.Voter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -43,6 +45,8 @@ public final class ReadConfirmer {
 
     private final NodeContext context;
     private final DeferredTask sweepTask;
+    private final DeferredTask answerTask;
+    private final Queue<AnsweredRound> answeredRounds = new ArrayDeque<>();
     private final ProbeHedgePolicy hedgePolicy = new ProbeHedgePolicy();
     private final Map<String, Round> openRounds = new LinkedHashMap<>();
     private final Map<Long, Round> sentRounds = new LinkedHashMap<>();
@@ -59,6 +63,8 @@ public final class ReadConfirmer {
             return barrier.attempt == attempt;
         }
     }
+
+    private record AnsweredRound(Round round, List<ProbeAnswer> answers) {}
 
     private static final class Round {
         final String witnessId;
@@ -81,6 +87,7 @@ public final class ReadConfirmer {
     public ReadConfirmer(NodeContext context) {
         this.context = context;
         this.sweepTask = new DeferredTask(context.scheduler(), SWEEP_NANOS, this::sweep);
+        this.answerTask = new DeferredTask(context.scheduler(), 0, this::processAnswers);
         this.nextRoundId = context.random().nextLong(Long.MAX_VALUE / 2);
     }
 
@@ -93,8 +100,11 @@ public final class ReadConfirmer {
         }
     }
 
-    /** Sends the probes of this iteration. */
+    /** Sends the probes of this iteration. Confirmed reads are served afterwards, so that no peer waits for that work. */
     public void flush() {
+        if (!answeredRounds.isEmpty()) {
+            answerTask.request();
+        }
         if (openRounds.isEmpty()) {
             return;
         }
@@ -117,11 +127,21 @@ public final class ReadConfirmer {
         witnessesSinceSweep.add(witnessId);
         hedgePolicy.recordReply(round.sweepCount);
         overdueRounds.remove(witnessId);
-        prefetchRoots(round);
-        for (int index = 0; index < round.probes.size(); index++) {
-            Probe probe = round.probes.get(index);
-            if (probe.isCurrent()) {
-                onAnswer(probe.barrier(), witnessId, reply.answers().get(index));
+        answeredRounds.add(new AnsweredRound(round, reply.answers()));
+        context.outbox().requestFlush();
+    }
+
+    private void processAnswers() {
+        while (!answeredRounds.isEmpty()) {
+            AnsweredRound answered = answeredRounds.remove();
+            Round round = answered.round();
+            prefetchRoots(round);
+            for (int index = 0; index < round.probes.size(); index++) {
+                Probe probe = round.probes.get(index);
+                if (probe.isCurrent()) {
+                    onAnswer(
+                            probe.barrier(), round.witnessId, answered.answers().get(index));
+                }
             }
         }
     }

@@ -74,6 +74,10 @@ final class Connection extends ByteToMessageDecoder {
         return isEstablished;
     }
 
+    boolean isPeer() {
+        return session.isPeer();
+    }
+
     boolean isClosed() {
         return isClosed;
     }

@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 
 /**
  * The one thread that runs a node and all of its sockets. An iteration reads the ready sockets, runs the deferred tasks,
- * then flushes each connection that has output, once. After the first failure it runs no further task.
+ * then flushes each connection that has output. Peers get theirs after each round of tasks, because other requests wait
+ * for it. After the first failure it runs no further task.
  */
 public final class NodeLoop implements SystemClockScheduler, Executor, AutoCloseable {
     /** Tasks that keep deferring further tasks yield to the sockets after this many rounds. */
@@ -20,6 +21,7 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
+    private final Queue<Connection> unflushedPeerConnections = new ArrayDeque<>();
     private final Runnable iterationEnd = this::finishIteration;
     private boolean isIterationEndQueued;
     private volatile boolean isStopped;
@@ -81,7 +83,7 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
     }
 
     void requestFlush(Connection connection) {
-        unflushedConnections.add(connection);
+        (connection.isPeer() ? unflushedPeerConnections : unflushedConnections).add(connection);
         queueIterationEnd();
     }
 
@@ -92,15 +94,20 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
         }
     }
 
+    private void flushConnections(Queue<Connection> connections) {
+        while (!isStopped && !connections.isEmpty()) {
+            connections.remove().flush();
+        }
+    }
+
     private void finishIteration() {
         for (int round = 0; round < MAX_DEFERRED_ROUNDS; round++) {
             for (int count = deferredTasks.size(); count > 0; count--) {
                 runGuarded(deferredTasks.remove());
             }
+            flushConnections(unflushedPeerConnections);
         }
-        while (!isStopped && !unflushedConnections.isEmpty()) {
-            unflushedConnections.remove().flush();
-        }
+        flushConnections(unflushedConnections);
         isIterationEndQueued = !deferredTasks.isEmpty();
         if (isIterationEndQueued) {
             // Netty polls the sockets before it looks at its timers again.

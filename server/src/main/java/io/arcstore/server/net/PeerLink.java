@@ -122,6 +122,11 @@ final class PeerLink {
         }
 
         @Override
+        public boolean isPeer() {
+            return true;
+        }
+
+        @Override
         public void onFrame(ByteBuf body) {
             transport.deliverFrame(peerId, Frames.PEER.readWhole(body));
         }

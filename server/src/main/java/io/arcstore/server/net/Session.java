@@ -7,6 +7,10 @@ interface Session {
     /** Returns the largest body that the next frame may have. */
     int getMaxFrameBytes();
 
+    default boolean isPeer() {
+        return false;
+    }
+
     /** Returns the number of frames after which the socket is not read again in the same iteration of the loop. */
     default int getMaxFramesPerIteration() {
         return Integer.MAX_VALUE;
