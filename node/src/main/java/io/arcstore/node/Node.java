@@ -128,7 +128,7 @@ public final class Node implements NodeEndpoint {
         ArcScanner scanner = new ArcScanner(context);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
         reads = new ReadService(context, replicas, confirmer, scanner, crossArc::coordinateRead);
-        writes = new WriteService(context, replicas, crossArc::requestUnsealing);
+        writes = new WriteService(context, replicas, scanner, crossArc::requestUnsealing);
         topologyService = new TopologyService(context, replicas);
         statusCollector = new StatusCollector(context, replicas);
         controller =

@@ -74,9 +74,7 @@ public final class WorkingSet {
         }
     }
 
-    boolean isEmpty() {
-        return documents.isEmpty();
-    }
+    Set<Position> getPositions() { return documents.keySet(); }
 
     /** Returns the size of the documents that are loaded. */
     long getJsonBytes() {

@@ -1,5 +1,8 @@
 package io.arcstore.node.state;
 
+import io.arcstore.model.Position;
+import io.arcstore.protocol.Scan;
+import java.util.Set;
 import io.arcstore.model.Extent;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.protocol.Mutation;
@@ -19,17 +22,25 @@ public final class WriteResolver {
     /** A larger result is not worth its bytes in the log. */
     private static final int MAX_LOADED_BYTES = 4 << 10;
 
-    private static final int MAX_SCANNED_ENTRIES = 256;
+    private static final int MAX_LOADED_DOCUMENTS = 2;
+private static final int MAX_SCANNED_ENTRIES = 256;
 
     private WriteResolver() {}
 
-    /** Returns a write that, as the next entry of {@code log}, has the same outcome and effects as {@code write}. */
+    /** Returns the scans that bring the documents into the cache, or none if the write is unlikely to be resolved. */
+public static List<Scan> createDependencyScans(Request.Write write, Extent extent) {
+WorkingSet workingSet = new WorkingSet();
+workingSet.require(write.mutations(), extent);
+Set<Position> positions = workingSet.getPositions();
+return positions.isEmpty() || positions.size() > MAX_LOADED_DOCUMENTS ? List.of() : positions.stream().map(Scan::ofDocument).toList(); }
+
+/** Returns a write that, as the next entry of {@code log}, has the same outcome and effects as {@code write}. */
     public static Request.Write resolveWrite(
             Request.Write write, ArcStateMachine machine, RaftLog log, BufferedStore store) {
         Extent extent = machine.getArc().extent();
         WorkingSet workingSet = new WorkingSet();
         workingSet.require(write.mutations(), extent);
-        if (workingSet.isEmpty()
+        if (workingSet.getPositions().isEmpty()
                 || log.findLastAffecting(write.root().getRootHash(), machine.getAppliedIndex(), MAX_SCANNED_ENTRIES)
                         != 0
                 || machine.screenWrite(write) != null

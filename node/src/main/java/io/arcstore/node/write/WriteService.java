@@ -1,5 +1,8 @@
 package io.arcstore.node.write;
 
+import java.util.List;
+import io.arcstore.protocol.Scan;
+import io.arcstore.node.read.ArcScanner;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Fence;
@@ -37,7 +40,8 @@ public final class WriteService {
 
     private final NodeContext context;
     private final ReplicaSet replicas;
-    private final Refusals refusals;
+    private final ArcScanner scanner;
+private final Refusals refusals;
     private final TransactionGroups groups;
     private final KeyAdmission keyAdmission;
     private final UnsealRequester unsealer;
@@ -47,7 +51,7 @@ public final class WriteService {
         void requestUnsealing(long arcId, Position root, Position position);
     }
 
-    public WriteService(NodeContext context, ReplicaSet replicas, UnsealRequester unsealer) {
+    public WriteService(NodeContext context, ReplicaSet replicas, ArcScanner scanner, UnsealRequester unsealer) { this.scanner = scanner;
         this.unsealer = unsealer;
         this.context = context;
         this.replicas = replicas;
@@ -93,10 +97,14 @@ public final class WriteService {
         void onValidated(Optional<Outcome.Refused> refusal) {
             if (refusal.isPresent()) {
                 responder.accept(refusals.create(write.arcId(), null, refusal.get()));
-            } else {
-                admit();
-            }
-        }
+            } else if (!cacheDependencies()) { admit(); } }
+
+/** Reads the documents that {@link WriteResolver} needs, and then admits the write. Returns false if it does neither. */
+private boolean cacheDependencies() {
+ArcStateMachine machine = replica.findMachine();
+if (machine == null || write.isCrossArc()) { return false; }
+List<Scan> scans = WriteResolver.createDependencyScans(write, machine.getArc().extent());
+return !scans.isEmpty() && scanner.scan(machine, write.root(), scans, _ -> admit()); }
 
         void admit() {
             ArcStateMachine machine = replica.findMachine();

@@ -11,12 +11,12 @@ import java.util.concurrent.locks.LockSupport;
  * than a cached page, so this trades about a millisecond for larger batches; see journal/page-path.md.
  */
 final class PacedEventLoop extends SingleThreadIoEventLoop {
-    private static final long MAX_INTERVAL_NANOS = 1_200_000;
+    private static final long MAX_INTERVAL_NANOS = 1_500_000;
 
     /** Above the rate of a client that waits for each answer, which would gain nothing from the delay. */
     private static final int MIN_FRAMES_PER_SECOND = 8_000;
 
-    private static final int MAX_FRAMES_PER_SECOND = 36_000;
+    private static final int MAX_FRAMES_PER_SECOND = 40_000;
 
     private final BatchPacer pacer =
             new BatchPacer(MAX_INTERVAL_NANOS, MIN_FRAMES_PER_SECOND, MAX_FRAMES_PER_SECOND, System.nanoTime());
