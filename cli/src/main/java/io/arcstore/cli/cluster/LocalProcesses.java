@@ -105,6 +105,9 @@ final class LocalProcesses {
         List<String> arguments =
                 new ArrayList<>(List.of("node", "run", "--id", node.id(), "--data-directory", dataDirectory));
         arguments.addAll(List.of("--address", node.address(), "--zone", node.zone(), "--memory", memory));
+        if (!Files.exists(directory.getMemoryFile())) {
+            arguments.add("--lazy-heap");
+        }
         Path tlsDirectory = directory.getCertificatesDirectory().resolve("nodes", ClusterDirectory.HOST);
         if (Files.exists(tlsDirectory)) {
             arguments.addAll(List.of("--tls-directory", tlsDirectory.toString()));

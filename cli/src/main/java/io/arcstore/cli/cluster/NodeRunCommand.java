@@ -91,6 +91,16 @@ final class NodeRunCommand implements Callable<Integer> {
     @SuppressWarnings("UnusedVariable")
     private @Nullable String memory;
 
+    /**
+     * Read by the launcher. It saves about a second per GiB at the start, and memory while idle. It is off because a growing
+     * heap stalls the event loop; turn it on for development. See journal/garbage-collector.md.
+     */
+    @Option(
+            names = "--lazy-heap",
+            description = "Allocates the heap of --memory on demand, not at the start. Its growth delays requests.")
+    @SuppressWarnings("UnusedVariable")
+    private boolean isHeapLazy;
+
     @Option(
             names = "--tls-directory",
             paramLabel = "D",

@@ -74,7 +74,9 @@ public final class WorkingSet {
         }
     }
 
-    Set<Position> getPositions() { return documents.keySet(); }
+    Set<Position> getPositions() {
+        return documents.keySet();
+    }
 
     /** Returns the size of the documents that are loaded. */
     long getJsonBytes() {

@@ -1,14 +1,14 @@
 package io.arcstore.node.state;
 
-import io.arcstore.model.Position;
-import io.arcstore.protocol.Scan;
-import java.util.Set;
 import io.arcstore.model.Extent;
+import io.arcstore.model.Position;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Scan;
 import io.arcstore.raft.RaftLog;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Evaluates the conditions and patches of a write on the leader, so that the other replicas need not read the documents
@@ -23,18 +23,21 @@ public final class WriteResolver {
     private static final int MAX_LOADED_BYTES = 4 << 10;
 
     private static final int MAX_LOADED_DOCUMENTS = 2;
-private static final int MAX_SCANNED_ENTRIES = 256;
+    private static final int MAX_SCANNED_ENTRIES = 256;
 
     private WriteResolver() {}
 
     /** Returns the scans that bring the documents into the cache, or none if the write is unlikely to be resolved. */
-public static List<Scan> createDependencyScans(Request.Write write, Extent extent) {
-WorkingSet workingSet = new WorkingSet();
-workingSet.require(write.mutations(), extent);
-Set<Position> positions = workingSet.getPositions();
-return positions.isEmpty() || positions.size() > MAX_LOADED_DOCUMENTS ? List.of() : positions.stream().map(Scan::ofDocument).toList(); }
+    public static List<Scan> createDependencyScans(Request.Write write, Extent extent) {
+        WorkingSet workingSet = new WorkingSet();
+        workingSet.require(write.mutations(), extent);
+        Set<Position> positions = workingSet.getPositions();
+        return positions.isEmpty() || positions.size() > MAX_LOADED_DOCUMENTS
+                ? List.of()
+                : positions.stream().map(Scan::ofDocument).toList();
+    }
 
-/** Returns a write that, as the next entry of {@code log}, has the same outcome and effects as {@code write}. */
+    /** Returns a write that, as the next entry of {@code log}, has the same outcome and effects as {@code write}. */
     public static Request.Write resolveWrite(
             Request.Write write, ArcStateMachine machine, RaftLog log, BufferedStore store) {
         Extent extent = machine.getArc().extent();

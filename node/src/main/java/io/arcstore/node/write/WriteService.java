@@ -1,8 +1,5 @@
 package io.arcstore.node.write;
 
-import java.util.List;
-import io.arcstore.protocol.Scan;
-import io.arcstore.node.read.ArcScanner;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Fence;
@@ -11,6 +8,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.Refusals;
 import io.arcstore.node.replica.ReplicaSet;
@@ -21,6 +19,8 @@ import io.arcstore.node.state.WriteResolver;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +41,7 @@ public final class WriteService {
     private final NodeContext context;
     private final ReplicaSet replicas;
     private final ArcScanner scanner;
-private final Refusals refusals;
+    private final Refusals refusals;
     private final TransactionGroups groups;
     private final KeyAdmission keyAdmission;
     private final UnsealRequester unsealer;
@@ -51,7 +51,8 @@ private final Refusals refusals;
         void requestUnsealing(long arcId, Position root, Position position);
     }
 
-    public WriteService(NodeContext context, ReplicaSet replicas, ArcScanner scanner, UnsealRequester unsealer) { this.scanner = scanner;
+    public WriteService(NodeContext context, ReplicaSet replicas, ArcScanner scanner, UnsealRequester unsealer) {
+        this.scanner = scanner;
         this.unsealer = unsealer;
         this.context = context;
         this.replicas = replicas;
@@ -97,14 +98,21 @@ private final Refusals refusals;
         void onValidated(Optional<Outcome.Refused> refusal) {
             if (refusal.isPresent()) {
                 responder.accept(refusals.create(write.arcId(), null, refusal.get()));
-            } else if (!cacheDependencies()) { admit(); } }
+            } else if (!cacheDependencies()) {
+                admit();
+            }
+        }
 
-/** Reads the documents that {@link WriteResolver} needs, and then admits the write. Returns false if it does neither. */
-private boolean cacheDependencies() {
-ArcStateMachine machine = replica.findMachine();
-if (machine == null || write.isCrossArc()) { return false; }
-List<Scan> scans = WriteResolver.createDependencyScans(write, machine.getArc().extent());
-return !scans.isEmpty() && scanner.scan(machine, write.root(), scans, _ -> admit()); }
+        /** Reads the documents that {@link WriteResolver} needs, and then admits the write. Returns false if it does neither. */
+        private boolean cacheDependencies() {
+            ArcStateMachine machine = replica.findMachine();
+            if (machine == null || write.isCrossArc()) {
+                return false;
+            }
+            List<Scan> scans =
+                    WriteResolver.createDependencyScans(write, machine.getArc().extent());
+            return !scans.isEmpty() && scanner.scan(machine, write.root(), scans, _ -> admit());
+        }
 
         void admit() {
             ArcStateMachine machine = replica.findMachine();
