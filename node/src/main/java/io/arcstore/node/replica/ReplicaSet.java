@@ -234,7 +234,7 @@ public final class ReplicaSet {
 
     /** Starts the arcs of a split. They keep the token of the parent, so they inherit its seat if it has one. */
     void addPieces(ArcReplica parent, ArcStateMachine parentMachine, List<ArcState> pieces, Voter leader) {
-        byte[] results = parentMachine.getResults().encode();
+
         Usage parentUsage = context.store().getUsage(parent.getArcId());
         Usage estimate = new Usage(
                 parentUsage.documentCount() / (pieces.size() + 1), parentUsage.byteCount() / (pieces.size() + 1));
@@ -253,7 +253,7 @@ public final class ReplicaSet {
                     piece.arc().extent().getLane(),
                     parentMachine.getKeyspace().cacheId());
             ArcStateMachine machine = new ArcStateMachine(context, piece, keyspace);
-            machine.getResults().load(results, false);
+            machine.getResults().copyFrom(parentMachine.getResults());
             machine.loadSeals(parentMachine.getSeals().restrictTo(piece.arc().extent()));
             machine.register(estimate);
             addReplica(machine, parent.getRaft().getSelf().token()).getRaft().assumeLeader(leader);

@@ -110,7 +110,13 @@ public final class RecordedResults {
         byRequestId.evictResults(Long.MIN_VALUE, retainedCount, index);
     }
 
-    /** Encodes all results, for a snapshot or for the pieces of a split. */
+    /** Fills the results of a new piece from those of the arc that was split. */
+    public void copyFrom(RecordedResults parent) {
+        byRequestId.copyFrom(parent.byRequestId);
+        byKey.copyFrom(parent.byKey);
+    }
+
+    /** Encodes all results, for a snapshot. */
     public byte[] encode() {
         byte[] requestIds = byRequestId.encodeSection();
         byte[] keys = byKey.encodeSection();

@@ -117,6 +117,15 @@ final class ResultRing {
         appendFields(new long[] {idHigh, idLow, index, timeMillis, result});
     }
 
+    /** Fills this empty ring from {@code source} by array copies, since a split does so for each piece on the event loop. */
+    void copyFrom(ResultRing source) {
+        ring = source.ring.clone();
+        newestNumbers = source.newestNumbers.clone();
+        previousNumbers = source.previousNumbers.clone();
+        firstNumber = source.firstNumber;
+        nextNumber = source.nextNumber;
+    }
+
     /** Encodes all results as a section: the tag of the kind, their count, and their fields. */
     byte[] encodeSection() {
         return encodeFrom(firstNumber);
@@ -208,9 +217,9 @@ final class ResultRing {
         int count = (int) (nextNumber - startNumber);
         ByteBuffer bytes = ByteBuffer.allocate((2 + count * FIELD_COUNT) * Long.BYTES);
         LongBuffer buffer = bytes.asLongBuffer().put(kind.tag).put(count);
-        for (long number = startNumber; number < nextNumber; number++) {
-            buffer.put(ring, getOffset(ring, number), FIELD_COUNT);
-        }
+        int startOffset = getOffset(ring, startNumber);
+        int unwrappedLength = Math.min(count * FIELD_COUNT, ring.length - startOffset);
+        buffer.put(ring, startOffset, unwrappedLength).put(ring, 0, count * FIELD_COUNT - unwrappedLength);
         return bytes.array();
     }
 
