@@ -15,6 +15,9 @@ import java.util.List;
 
 /** All checks of one cluster. A violation throws an {@link AssertionError} from whichever call advances the time. */
 public final class ClusterChecker {
+    /** A search that exceeds this fails the seed. */
+    private static final long MAX_SEARCH_STEPS = 30_000_000;
+
     private static final int MAX_ROOT_DOCUMENTS = 10_000;
 
     private final SimulatedCluster cluster;
@@ -77,7 +80,7 @@ public final class ClusterChecker {
 
     /** Checks that everything the clients have seen so far is linearizable (P1, P2, P7, P8). */
     public void checkHistory() {
-        CheckResult result = HistoryChecker.checkHistory(cluster.getHistory().getOperations());
+        CheckResult result = HistoryChecker.checkHistory(cluster.getHistory().getOperations(), MAX_SEARCH_STEPS);
         if (!result.isLinearizable()) {
             throw new AssertionError("the verdict on the history is " + result.verdict() + "\n" + result.explanation());
         }
