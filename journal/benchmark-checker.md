@@ -52,3 +52,17 @@ The first PostgreSQL runs showed page p99 of seconds at 15,000 pages/s with unde
   attribution was probably wrong.
 
 The warm-up now ramps the rate, and the report includes the generator's CPU and its send delay.
+
+## The generator's CPU
+
+At 25,000 pages/s, read-only, on cores shared with other work, the generator took 75 µs per page: more than the three nodes. One run each.
+
+| Change | Share of the profile | µs per page |
+|---|---|---|
+| None | Checking 32%, decoding coordinates 7% | 75, with the profiler |
+| Hashes of verified documents, and only the last segment decoded | Checking 10%, decoding 3% | 47 |
+| The same, and the sender sleeps at least 150 µs | | 47, with the profiler; not kept |
+
+Regeneration cost 22 µs in a real run, twice what it cost alone. A document whose XXH3 hash, combined with its root and key, has already passed is
+no longer regenerated. Its revision is still judged on every read. A damaged document escapes with a probability of 2^-60.
+About 40% of the remainder is system calls and wake-ups, which fall as each I/O thread gets more requests.
