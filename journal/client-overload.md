@@ -36,3 +36,15 @@ returns to 100%.
 The model is too kind: its nodes serve in order at constant cost. With these changes, `scripts/faults overload` on three nodes that
 shared two cores still fell from a peak of 27,400 calls/s to 1,254 pages/s and 7,000 writes/s at 5x. Those nodes accepted about six
 times the reads that they delivered. The router also does not treat a node's quick `OVERLOADED` as a sign of congestion.
+
+## A stall looked like an overload
+
+The prediction divided the latency of one answer by the queue length at its sending. After a stall, that charges the stall to each request: for
+500 ms at two thirds of capacity, it predicts about 1.35 s where the wait is 0.3 s. All printed errors of the stall runs in
+[node-overload.md](node-overload.md) were such refusals by the router. It now counts the answers over 100 ms and leaves out the longest gap.
+
+A slow start and an overload cannot be told apart at first. So the limit is half of the timeout for 2 s, and a fifth after that. Accepting
+everything for those 2 s was not built: at 20x, the model's leader would collect two minutes of work.
+
+One `OVERLOADED` from a node also halved the window, which turned a few refusals into thousands. The window now starts at the current queue
+length, loses 2 for each refusal and gains 1/16 for each answer.

@@ -57,6 +57,7 @@ Five nodes of 1 GiB, on 22 cores that they shared with unrelated work (load aver
 | 6 | 6 min | | All | Cancelled to test the fix; no violation until then |
 | 4 | 20 min | 6,632,919 | All; 131 faults, at 477d4f3 | Answers right, and round 49 passed; no progress in round 59 (finding 6) |
 | 7 | 10 min | 2,251,106 | All; 73 faults, at 940082f | Every promise passed |
+| 4 | 61 min | 14,123,137 | All; 271 faults in 125 rounds, after the fix of finding 6 | Every promise passed |
 
 ## Power loss and partitions on separate machines
 
@@ -91,12 +92,15 @@ All 1,442,751 operations were linearizable, with 69,540 calls on split roots and
 6. **An empty member did not rejoin when all of its seeds had been removed.** n13 had the seeds n1 to n8, which had all been replaced, and
    retried them for the whole two minutes. It used the addresses of the peers that connected to it only if it had no seeds at all.
    Three nodes reproduce it: erase one and restart it with an unused address as its seed. An empty node now tries both, and that case rejoins in about a second.
+   `ClusterJoinerTest` is that case, and times out without the fix.
 
 The first three runs of seed 4 were meant to last an hour. The third added SIGTERM to the faults, which changed their sequence, and
 raised the rate from 6,000 to 9,000 calls/s.
 
-Suspected, not shown: after a restart that leaves logs without a replica, a checkpoint waits until all replicas are applied at one instant, and
-a start loads the whole log. Three logs had 174 to 277 MB on disk with a checkpoint interval of 128 MiB.
+Three logs had 174 to 277 MB on disk with a checkpoint interval of 128 MiB. After a restart that leaves logs without a replica, a checkpoint
+waited until all replicas were applied at one instant. A script in `RegressionTest` shows that this instant need never come: a follower with a slow
+store, under a stream of patches, took no checkpoint. The logs are kept only for splits that the restart replays, so each replica now has to reach
+the commit index with which it started, not its current one.
 
 ## Overload
 
@@ -118,10 +122,10 @@ stopped reading made 18% of the other calls fail over 30 s.
 
 At b163f9c the command still reports two violations. Page p99 in seconds 6 to 10 after the overload was 28 ms, against a budget of 15 ms;
 it was 39 ms before the overload, so this machine cannot decide that check. With the twelve stalled clients, 2.5% of the other calls were
-refused and page p99 was 541 ms. That is a real miss.
+refused and page p99 was 541 ms. That is a real miss. [node-overload.md](node-overload.md) continues from here.
 
 ## Fixed ports in `FaultHarnessIT`
 
-Two builds that ran at once both failed this test, because it always uses ports 29900 to 29904. One could not bind; the clients and a restarting
+Two builds that ran at once both failed this test, because it always used ports 29900 to 29904. One could not bind; the clients and a restarting
 node of the other reached the foreign cluster and got `UNAUTHENTICATED`. A third run, started while those ports were still held, could not bind
-either. Run separately and unchanged, it passed in 54 s on 16 cores and in 158 s on 2. It should reserve its ports as the tests of `cli` do.
+either. Run separately and unchanged, it passed in 54 s on 16 cores and in 158 s on 2. It now reserves its ports as the tests of `cli` do.

@@ -38,3 +38,54 @@ connected, the others had 315 refusals/s of 12,586 calls/s (2,197 of 9,774 befor
 Reserving a quarter of the request budget for connections with short queues did not help against flooding clients that never read. In
 one run 5.5% of the other calls were refused, at a page p99 of 334 ms, so it was not kept. The suspected cause is that one iteration
 decodes up to 1 MiB from each flooding connection; that was not isolated. The same run kept 82% of its peak of 73,185 calls/s at 5 times that rate.
+
+## Floods and stalls
+
+Two defects remained, and they pull in opposite directions. Twelve clients that flood and never read got the calls of others refused. And
+below capacity, a stall of a few hundred milliseconds was treated as an overload.
+
+| Cause | Change |
+|---|---|
+| Four queues of 8,192 requests exceeded the request budget. | In the last quarter of the budget, a connection may hold a quarter of the free bytes. The fixed queue length is gone, so one connection can hold a backlog of 20,000. |
+| A healthy client that read late, as after its own pause, had its waiting requests refused. | Its queue is suspended until it reads, or until they expire. |
+| Any wait above 250 ms was refused. | The limit is 1 s, and 100 ms once the queue has not been empty for 3 s. |
+| A flood was decoded before its socket showed that nobody read. | A read ends after 1,024 frames, and a queue may only double in 100 ms. |
+| The kernel and the node each took megabytes of results for such a client. | `TCP_NOTSENT_LOWAT` of 512 KiB, a pause at 256 KiB, and a window of active reads that starts at 32. |
+
+A driver printed the page p99 and the CPU time of each thread group for every second, at 20,000 calls/s on three nodes that shared two cores.
+It connected the twelve clients twice. One run for each row; other parts of the node became faster between the rows.
+
+| Variant, cumulative | First flood: worst p99, seconds above 100 ms | Second flood: worst p99 | Refusals of others |
+|---|---|---|---|
+| Budget, suspension, wait limits (250 ms when overloaded), frames per read | 668 ms, 2 | 154 ms | 91; 2.6% in a run of `scripts/faults overload` |
+| Doubling queue, `TCP_NOTSENT_LOWAT`, 100 ms | 602 ms, 3 | 266 ms | 0 |
+| Window of active reads, with 2,048 instead of 512 for the node | 303 ms, 1 | 12 ms | 0 |
+
+The decoding, which had been the suspect, was not the cause of the delay. The results computed for the flood were, as the last row shows.
+What remains is the JIT compiler. The first flood takes branches that the read path had never taken, so it is deoptimized and compiled again:
+3.0 CPU-seconds of C2 in the second row, and 0.8 in the third. With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` on the second row,
+that was 0.2 CPU-seconds and one second at 295 ms. But throughput under overload fell from 71,000 to 58,000 calls/s, so the flags are not used.
+
+`scripts/faults overload`, with nodes and clients on six cores of a machine with a load average of 30 to 40. Builds disturbed the first
+row, and other processes may have disturbed the second.
+
+| Version | Node cores | Peak calls/s | Kept at 5x | p99 before | p99 after | Floods: refused | Floods: p99 |
+|---|---|---|---|---|---|---|---|
+| 34b64b8 | 2 | 61,673 | 79% | 52 ms | 38 ms | 6.9% | 485 ms |
+| 87842c6, first row above | 2 | 62,583 | 77% | 68 ms | 27 ms | 2.6% | 639 ms |
+| Third row above | 2 | 78,450 | 92% | 13 ms | 21 ms | 0 | 287 ms |
+| The same | 2 | 83,889 | 85% | 31 ms | 14 ms | 0 | 70 ms |
+| The same | 3 | 98,790 | 78% | 18 ms | 11 ms | 0 | 16 ms |
+| 83ef09a | 2 | 86,260 | 75% | 30 ms | 24 ms | 0 | 281 ms |
+
+No run passed every check. The clients must refuse 320,000 to 410,000 calls/s on three or four cores, and already at 310,000 calls/s they
+reported saturated I/O threads. That may explain the low shares; a run with more client cores would tell. Writes are 16% of the calls but 9 to 14%
+of the successes at 5x, probably because a read can take any owner with room.
+
+Stalls: `bench --rate 20000` for 36 s on three nodes with four cores, with six SIGSTOPs of 400 ms (twice each: all nodes, one node, the
+client). The versions alternated. The new one also has a cheaper write path, which shortens the backlog.
+
+| Version | Errors in 860,000 calls, three runs |
+|---|---|
+| 34b64b8 | 31,941; 18,504; 21,603 |
+| These changes and those in [client-overload.md](client-overload.md) | 0; 0; 0 |

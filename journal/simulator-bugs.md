@@ -68,6 +68,18 @@ announces itself once it has applied the split.
 | 114 | With 8 recorded results, a retry found its result evicted and had an unknown outcome without any fault, as designed. | Such runs first kept at least 256 results, which a review rejected as a weaker workload. They now allow one unknown outcome for each retry that met the eviction floor. |
 | 12604 | A node that started during the locality check counted as contacted, with counters of zero. Seed 1344 had the same symptom. | Only a count above zero is a contact. |
 | 8283 | A cross-arc read from before the healing finished during the locality check. | The run waits 3 s after the last outage. |
+
+A second reading of the corrections for seeds 52 and 114 planted bugs in scratch copies:
+
+| Planted bug | Seeds that failed |
+|---|---|
+| No epoch check | 51 of 100 |
+| The client reports a stale epoch as an unknown outcome | 11 of 100 |
+| No epoch check for retries | 0 of 200: only first attempts had ever been checked. Retries now are too, and 2 of 200 fail. |
+| Every retry without a result gets `STALE_FLOOR` | 0 of 200 |
+| The client gives up at the first `STALE_FLOOR` of a retry | 0 of 200 |
+
+The last two give no wrong answer, only needless unknown outcomes. The allowance for those trusts the node's own `STALE_FLOOR`.
 | 211339 | The search for a linearization used up its 2 million steps. With 30 million it finds one in the same history. | The simulator allows 30 million. An exhausted search still fails the seed. |
 
 ## How sensitive the seeds are
