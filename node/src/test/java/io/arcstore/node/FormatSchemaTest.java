@@ -15,14 +15,18 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Codecs follow from record declarations, so an edit of a record can change a released format without notice. */
 class FormatSchemaTest {
+    private static final Path SCHEMA_DIRECTORY = Path.of("src/test/resources/schemas");
+
     @Test
-    void storedRecordsKeepTheSchemaOfVersion1() throws Exception {
+    void storedRecordsKeepTheSchemaOfVersion2() throws Exception {
         Class<?> snapshotHeader = Class.forName("io.arcstore.node.snapshot.SnapshotHeader");
         assertSchema(
-                "stored-1.txt",
+                "stored-2.txt",
                 Stream.of(ArcState.class, Command.class, SharedLog.LogRecord.class, TopologyDelta.class, snapshotHeader)
                         .map(Codec::of));
     }
@@ -32,6 +36,20 @@ class FormatSchemaTest {
         assertSchema(
                 "wire-" + Frames.VERSION + ".txt",
                 Stream.of(Codec.of(Hello.class), Frames.HELLO_REPLY, Frames.REQUEST, Frames.RESPONSE, Frames.PEER));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stored", "wire"})
+    void version2OnlyAddsTypesToVersion1(String format) throws IOException {
+        assertThat(readAlternatives(format + "-2.txt")).containsAll(readAlternatives(format + "-1.txt"));
+    }
+
+    /** Returns one element for each record, and one for each subtype or constant of a type. */
+    private static List<String> readAlternatives(String fileName) throws IOException {
+        return Files.readAllLines(SCHEMA_DIRECTORY.resolve(fileName)).stream()
+                .map(line -> line.split(" = ", 2))
+                .flatMap(parts -> Stream.of(parts[1].split(" \\| ")).map(alternative -> parts[0] + " = " + alternative))
+                .toList();
     }
 
     private static void assertSchema(String fileName, Stream<Codec<?>> codecs) throws IOException {
@@ -44,6 +62,6 @@ class FormatSchemaTest {
 
         assertThat(actual)
                 .as("a changed format needs a new version, and a migration if it is stored; see docs/formats.md")
-                .hasSameTextualContentAs(Path.of("src/test/resources/schemas", fileName));
+                .hasSameTextualContentAs(SCHEMA_DIRECTORY.resolve(fileName));
     }
 }

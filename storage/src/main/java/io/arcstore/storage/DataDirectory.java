@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * Its random directory id changes whenever its stores start empty. It is not thread-safe.
  */
 public final class DataDirectory implements AutoCloseable {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** Its files are valid in the current version, which only adds record types. */
+    private static final int PREVIOUS_FORMAT_VERSION = 1;
+
     private static final String FORMAT_PREFIX = "arcstore-data-directory ";
     private static final String IDENTITY_FILE = "identity";
     private static final String LOCK_FILE = "lock";
@@ -45,7 +49,7 @@ public final class DataDirectory implements AutoCloseable {
         this.nodeId = nodeId;
         this.lockChannel = lockChannel;
         this.directoryId =
-                Files.exists(path.resolve(IDENTITY_FILE)) ? readIdentity(path, nodeId) : createIdentity(path, nodeId);
+                Files.exists(path.resolve(IDENTITY_FILE)) ? loadIdentity(path, nodeId) : createIdentity(path, nodeId);
     }
 
     /**
@@ -183,13 +187,17 @@ public final class DataDirectory implements AutoCloseable {
     /** Returns the new directory id. */
     private static String createIdentity(Path path, String nodeId) throws IOException {
         String directoryId = UUID.randomUUID().toString();
-        DurableFiles.writeLines(
-                path.resolve(IDENTITY_FILE), List.of(FORMAT_PREFIX + FORMAT_VERSION, nodeId, directoryId));
+        writeIdentity(path, nodeId, directoryId);
         return directoryId;
     }
 
-    /** Returns the directory id. */
-    private static String readIdentity(Path path, String expectedNodeId) throws IOException {
+    private static void writeIdentity(Path path, String nodeId, String directoryId) throws IOException {
+        DurableFiles.writeLines(
+                path.resolve(IDENTITY_FILE), List.of(FORMAT_PREFIX + FORMAT_VERSION, nodeId, directoryId));
+    }
+
+    /** Returns the directory id. It upgrades the previous format version, so that the previous release refuses the directory. */
+    private static String loadIdentity(Path path, String expectedNodeId) throws IOException {
         List<String> lines;
         try {
             lines = DurableFiles.readLines(path.resolve(IDENTITY_FILE));
@@ -197,13 +205,17 @@ public final class DataDirectory implements AutoCloseable {
             // The owner is unknown, so the directory must not be quarantined and taken over.
             throw new IOException("cannot identify data directory " + path + ": " + exception.getMessage(), exception);
         }
-        if (!lines.getFirst().equals(FORMAT_PREFIX + FORMAT_VERSION)) {
+        boolean needsUpgrade = lines.getFirst().equals(FORMAT_PREFIX + PREVIOUS_FORMAT_VERSION);
+        if (!needsUpgrade && !lines.getFirst().equals(FORMAT_PREFIX + FORMAT_VERSION)) {
             throw new IOException("data directory " + path + " has the format '" + lines.getFirst()
-                    + "'; this release reads format version " + FORMAT_VERSION);
+                    + "'; this release reads format versions " + PREVIOUS_FORMAT_VERSION + " and " + FORMAT_VERSION);
         }
         if (!lines.get(1).equals(expectedNodeId)) {
             throw new IOException("data directory " + path + " belongs to node '" + lines.get(1) + "', not to node '"
                     + expectedNodeId + "'");
+        }
+        if (needsUpgrade) {
+            writeIdentity(path, expectedNodeId, lines.get(2));
         }
         return lines.get(2);
     }

@@ -50,8 +50,21 @@ class DataDirectoryTest {
 
     @Test
     void newerFormatIsRefused() throws IOException {
-        DurableFiles.writeLines(path.resolve("identity"), List.of("arcstore-data-directory 2"));
-        assertOpenFails("n1", "reads format version 1");
+        DurableFiles.writeLines(path.resolve("identity"), List.of("arcstore-data-directory 3"));
+        assertOpenFails("n1", "reads format versions 1 and 2");
+    }
+
+    @Test
+    void formatVersion1IsUpgradedOnlyByItsOwnerAndKeepsItsDirectoryId() throws IOException {
+        Path identity = path.resolve("identity");
+        List<String> originalLines = List.of("arcstore-data-directory 1", "n1", "directory-7");
+        DurableFiles.writeLines(identity, originalLines);
+
+        assertOpenFails("n2", "belongs to node 'n1'");
+        assertThat(DurableFiles.readLines(identity)).isEqualTo(originalLines);
+
+        assertThat(readDirectoryId(path)).isEqualTo("directory-7");
+        assertThat(DurableFiles.readLines(identity)).containsExactly("arcstore-data-directory 2", "n1", "directory-7");
     }
 
     @Test

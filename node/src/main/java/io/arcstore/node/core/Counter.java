@@ -24,6 +24,8 @@ public enum Counter {
     OVERLOAD_REFUSALS,
     ROUTE_REFUSALS,
     DEDUPLICATED_WRITES,
+    /** Writes that the leader evaluated, and logged as their effects. */
+    RESOLVED_WRITES,
     LEADERSHIPS_GAINED,
     MEMBERSHIP_CHANGES,
     SNAPSHOTS_INSTALLED,

@@ -9,6 +9,7 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.raft.RaftLog;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the conditions and patches of a write on the leader, so that the other replicas need not read the documents
@@ -37,8 +38,8 @@ public final class WriteResolver {
                 : positions.stream().map(Scan::ofDocument).toList();
     }
 
-    /** Returns a write that, as the next entry of {@code log}, has the same outcome and effects as {@code write}. */
-    public static Request.Write resolveWrite(
+    /** Returns a write that, as the next entry of {@code log}, has the same outcome and effects as {@code write}, or null. */
+    public static Request.@Nullable Write resolveWrite(
             Request.Write write, ArcStateMachine machine, RaftLog log, BufferedStore store) {
         Extent extent = machine.getArc().extent();
         WorkingSet workingSet = new WorkingSet();
@@ -49,7 +50,7 @@ public final class WriteResolver {
                 || machine.screenWrite(write) != null
                 || !workingSet.loadFromCache(store, machine.getKeyspace())
                 || workingSet.getJsonBytes() > MAX_LOADED_BYTES) {
-            return write;
+            return null;
         }
         List<Mutation> effects = findEffects(write, extent, workingSet);
         // A write is routed by its first mutation.
@@ -57,7 +58,7 @@ public final class WriteResolver {
                 || !effects.getFirst()
                         .position()
                         .equals(write.mutations().getFirst().position())) {
-            return write;
+            return null;
         }
         return new Request.Write(
                 write.arcId(),

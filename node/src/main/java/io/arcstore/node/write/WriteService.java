@@ -143,9 +143,11 @@ public final class WriteService {
             } else {
                 Request.Write resolved = WriteResolver.resolveWrite(
                         write, machine, replica.getRaft().getLog(), context.store());
+                context.counters().add(Counter.RESOLVED_WRITES, resolved == null ? 0 : 1);
                 replica.propose(
                         write.root().getRootHash(),
-                        new Command.ApplyWrite(context.scheduler().getWallClockMillis(), resolved),
+                        new Command.ApplyWrite(
+                                context.scheduler().getWallClockMillis(), Objects.requireNonNullElse(resolved, write)),
                         this::onOutcome);
             }
         }

@@ -15,7 +15,11 @@ public final class Frames {
     /** "ARCS" in ASCII. */
     public static final int MAGIC = 0x41524353;
 
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
+
+    /** A client of this version gets only responses that it knows. A peer would get log entries that it cannot decode. */
+    private static final int MIN_CLIENT_VERSION = 1;
+
     public static final int LENGTH_BYTES = Integer.BYTES;
 
     public static final int MAX_HELLO_BYTES = 4 << 10;
@@ -54,10 +58,15 @@ public final class Frames {
             throw new MalformedMessageException("the first frame is not an Arcstore hello");
         }
         int version = body.readUnsignedShort();
-        if (version != VERSION) {
+        if (version < MIN_CLIENT_VERSION || version > VERSION) {
             throw new MalformedMessageException("protocol version is " + version + "; this node supports " + VERSION);
         }
-        return HELLO.readWhole(body);
+        Hello hello = HELLO.readWhole(body);
+        if (hello instanceof Hello.Peer && version != VERSION) {
+            throw new MalformedMessageException("protocol version is " + version + "; a peer of this node needs "
+                    + VERSION + ", so upgrade all nodes together");
+        }
+        return hello;
     }
 
     private static int beginFrame(ByteBuf output) {

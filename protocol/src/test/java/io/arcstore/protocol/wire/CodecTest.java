@@ -175,4 +175,18 @@ class CodecTest {
         frame.setShort(Frames.LENGTH_BYTES + Integer.BYTES, 99);
         assertThatThrownBy(() -> Frames.readHello(frame)).hasMessageContaining("protocol version is 99");
     }
+
+    @Test
+    void version1IsAcceptedFromClientsButNotFromPeers() {
+        assertThat(readVersion1Hello(new Hello.Client("secret"))).isEqualTo(new Hello.Client("secret"));
+        assertThatThrownBy(() -> readVersion1Hello(new Hello.Peer("secret", "n1", "127.0.0.1:7401", "n2", false)))
+                .hasMessageContaining("upgrade all nodes together");
+    }
+
+    private static Hello readVersion1Hello(Hello hello) {
+        ByteBuf frame = Unpooled.buffer();
+        Frames.writeHello(hello, frame);
+        return Frames.readHello(
+                frame.setShort(Frames.LENGTH_BYTES + Integer.BYTES, 1).skipBytes(Frames.LENGTH_BYTES));
+    }
 }

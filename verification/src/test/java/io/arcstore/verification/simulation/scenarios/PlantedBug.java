@@ -28,7 +28,11 @@ enum PlantedBug implements Runnable {
     READ_THROUGH_TRANSACTION_LOCK,
     SKIP_CROSS_ARC_VALIDATION,
     SKIP_SEAL_CHECK,
-    LOSE_SEALS_IN_SNAPSHOT;
+    LOSE_SEALS_IN_SNAPSHOT,
+    LOSE_SEALS_IN_SPLIT,
+    RESOLVE_BEFORE_UNAPPLIED_WRITE,
+    READ_BEFORE_COMMITTED_WRITE,
+    IGNORE_UNWRITTEN_CHANGES;
 
     List<CodeChange> getChanges() {
         return switch (this) {
@@ -67,6 +71,12 @@ enum PlantedBug implements Runnable {
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("node.crossarc.ReadAttempt", "lastVersion", 0L));
             case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
             case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotInstaller", "loadSeals", 0));
+            case LOSE_SEALS_IN_SPLIT -> List.of(replaceCalls("node.replica.ReplicaSet", "loadSeals", 0));
+            case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
+                List.of(replaceCalls("node.state.WriteResolver", "findLastAffecting", 0L));
+            case READ_BEFORE_COMMITTED_WRITE ->
+                List.of(replaceCalls("node.read.ReadConfirmer", "findLastAffecting", 0L));
+            case IGNORE_UNWRITTEN_CHANGES -> List.of(replaceCalls("node.store.OverlayView", "addEarlierChange", 0));
         };
     }
 
@@ -84,11 +94,14 @@ enum PlantedBug implements Runnable {
                     IGNORE_PROBED_TOKEN,
                     KEEP_DOCUMENTS_AFTER_MOVE,
                     READ_THROUGH_TRANSACTION_LOCK,
+                    READ_BEFORE_COMMITTED_WRITE,
+                    IGNORE_UNWRITTEN_CHANGES,
                     SKIP_CROSS_ARC_VALIDATION -> "\"old\"";
             case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
             case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
             case RESUME_AROUND_PEER -> "P5";
-            case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT -> "the last order";
+            case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT, LOSE_SEALS_IN_SPLIT -> "the last order";
+            case RESOLVE_BEFORE_UNAPPLIED_WRITE -> "expected: NOT_FOUND";
             case APPLY_RETRY_TWICE -> "the version of the retry";
             case IGNORE_EVICTION_FLOOR -> "expected: OUTCOME_UNKNOWN";
         };
@@ -140,6 +153,19 @@ enum PlantedBug implements Runnable {
                 runScript(new SplitTest(), SplitTest::readAcrossPiecesNeverShowsALaterWriteWithoutAnEarlierOne);
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT ->
                 runScript(new SealTest(), test -> test.putIntoASealedPieceIsVisibleToTheNextRead(SealTest.Change.MOVE));
+            case LOSE_SEALS_IN_SPLIT ->
+                runScript(
+                        new SealTest(), test -> test.putIntoASealedPieceIsVisibleToTheNextRead(SealTest.Change.SPLIT));
+            case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
+                runScript(
+                        new UnappliedWriteTest(),
+                        UnappliedWriteTest::patchLoggedBehindADeleteDoesNotRestoreTheDocument);
+            case READ_BEFORE_COMMITTED_WRITE ->
+                runScript(new UnappliedWriteTest(), UnappliedWriteTest::leaderWaitsForTheWriteThatAFollowerHasServed);
+            case IGNORE_UNWRITTEN_CHANGES ->
+                runScript(
+                        new UnappliedWriteTest(),
+                        UnappliedWriteTest::uncachedReadSeesTheChangesThatTheStoreHasNotWritten);
         }
     }
 

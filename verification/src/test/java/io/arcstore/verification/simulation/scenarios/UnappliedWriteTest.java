@@ -1,0 +1,70 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Calls that reach the leader while an earlier write to their root is not yet committed, applied or stored. */
+class UnappliedWriteTest extends Scenario {
+    @Test
+    void patchLoggedBehindADeleteDoesNotRestoreTheDocument() {
+        client.put(PROFILE, createValue(1)).awaitValue();
+        client.write(List.of(Mutation.patch(PROFILE, OLD_VALUE))).awaitValue();
+        assertThat(getCounter("n1", "resolved_writes")).isOne();
+
+        MessageHold entries = holdEntries();
+        client.delete(PROFILE);
+        awaitHeldMessage(entries);
+        Reply<Long> patch = client.write(List.of(Mutation.patch(PROFILE, NEW_VALUE)));
+        cluster.runFor(50 * MILLISECOND);
+        entries.release();
+
+        assertThat(awaitErrorCode(patch)).isEqualTo(ErrorCode.NOT_FOUND);
+        assertThat(client.awaitJson(PROFILE)).isNull();
+    }
+
+    /** The batch patches too many documents to be resolved, and only the follower has cached them. */
+    @Test
+    void leaderWaitsForTheWriteThatAFollowerHasServed() {
+        List<String> coordinates = List.of(PROFILE, BILLING, ORDERS);
+        SimulatedClient leaderClient = createClientOf("n1");
+        SimulatedClient followerClient = createClientOf("n2");
+        for (String coordinate : coordinates) {
+            client.put(coordinate, OLD_VALUE).awaitValue();
+            followerClient.awaitJson(coordinate);
+        }
+        leaderClient.awaitJson(PROFILE);
+        cluster.runFor(SECOND);
+
+        enableUntilHealed(isSlow -> getDisk("n1").setMaxLatency(isSlow ? 400 * MILLISECOND : 0));
+        Reply<Long> batch = client.write(coordinates.stream()
+                .map(coordinate -> Mutation.patch(coordinate, NEW_VALUE))
+                .toList());
+        cluster.waitUntil("n2 serves the batch", () -> NEW_VALUE.equals(followerClient.awaitJson(PROFILE)));
+        assertThat(batch.isDone()).as("whether n1 has applied the batch").isFalse();
+
+        assertThat(leaderClient.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    @Test
+    void uncachedReadSeesTheChangesThatTheStoreHasNotWritten() {
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        client.put(BILLING, OLD_VALUE).awaitValue();
+        cluster.runFor(SECOND);
+
+        enableUntilHealed(getDisk("n1")::setStoreHung);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        client.delete(BILLING).awaitValue();
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+        assertThat(client.awaitJson(BILLING)).isNull();
+    }
+}
