@@ -26,6 +26,8 @@ public enum Counter {
     DEDUPLICATED_WRITES,
     /** Writes that the leader evaluated, and logged as their effects. */
     RESOLVED_WRITES,
+    /** Times that an arc evicted unexpired write results to bound memory. */
+    RESULT_TRIMS,
     LEADERSHIPS_GAINED,
     MEMBERSHIP_CHANGES,
     SNAPSHOTS_INSTALLED,

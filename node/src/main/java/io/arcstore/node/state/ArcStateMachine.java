@@ -181,6 +181,7 @@ public final class ArcStateMachine {
                     yield new Outcome.Completed();
                 }
                 case Command.TrimResults trim -> {
+                    counters.increment(Counter.RESULT_TRIMS);
                     results.trimRequestIds(trim.maxCount(), appliedIndex + 1);
                     yield new Outcome.Completed();
                 }

@@ -27,6 +27,10 @@ public record SubringQuery(
         return new SubringQuery(coordinate, depth, limit, descending, after, before);
     }
 
+    public SubringQuery withLimit(int newLimit) {
+        return new SubringQuery(coordinate, depth, newLimit, descending, after, before);
+    }
+
     @Override
     public String toString() {
         return depth == 0

@@ -154,7 +154,9 @@ final class DataWorkload {
                 followCursor(
                         client,
                         query,
-                        client.readNextPage(query, page.subrings().getFirst()));
+                        client.readNextPage(
+                                random.nextBoolean() ? query.withLimit(100) : query,
+                                page.subrings().getFirst()));
             } else {
                 scheduleCall(client);
             }

@@ -67,7 +67,9 @@ final class MessageTrigger {
 
     private void observeMessage(Envelope envelope) {
         Class<?> kind = getKind(envelope.message());
-        seenKinds.add(kind);
+        if (seenKinds.add(kind)) {
+            cluster.getEnvironment().coverage().increment("seeds_with_" + kind.getSimpleName());
+        }
         Consumer<SimulatedNode> fault = armedFaults.remove(kind);
         if (fault != null) {
             List<String> nodeIds = Stream.of(envelope.senderId(), envelope.receiverId())

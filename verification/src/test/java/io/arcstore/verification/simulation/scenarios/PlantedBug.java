@@ -32,7 +32,8 @@ enum PlantedBug implements Runnable {
     LOSE_SEALS_IN_SPLIT,
     RESOLVE_BEFORE_UNAPPLIED_WRITE,
     READ_BEFORE_COMMITTED_WRITE,
-    IGNORE_UNWRITTEN_CHANGES;
+    IGNORE_UNWRITTEN_CHANGES,
+    SKIP_SINGLE_PIECE_PROBE;
 
     List<CodeChange> getChanges() {
         return switch (this) {
@@ -71,6 +72,7 @@ enum PlantedBug implements Runnable {
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("node.crossarc.ReadAttempt", "lastVersion", 0L));
             case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
             case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotInstaller", "loadSeals", 0));
+            case SKIP_SINGLE_PIECE_PROBE -> List.of(replaceCalls("node.crossarc.PieceReader", "holdNanos", 1L));
             case LOSE_SEALS_IN_SPLIT -> List.of(replaceCalls("node.replica.ReplicaSet", "loadSeals", 0));
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
                 List.of(replaceCalls("node.state.WriteResolver", "findLastAffecting", 0L));
@@ -96,6 +98,7 @@ enum PlantedBug implements Runnable {
                     READ_THROUGH_TRANSACTION_LOCK,
                     READ_BEFORE_COMMITTED_WRITE,
                     IGNORE_UNWRITTEN_CHANGES,
+                    SKIP_SINGLE_PIECE_PROBE,
                     SKIP_CROSS_ARC_VALIDATION -> "\"old\"";
             case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
             case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
@@ -154,8 +157,9 @@ enum PlantedBug implements Runnable {
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT ->
                 runScript(new SealTest(), test -> test.putIntoASealedPieceIsVisibleToTheNextRead(SealTest.Change.MOVE));
             case LOSE_SEALS_IN_SPLIT ->
-                runScript(
-                        new SealTest(), test -> test.putIntoASealedPieceIsVisibleToTheNextRead(SealTest.Change.SPLIT));
+                runScript(new SealTest(), SealTest::coordinatorThatMissedTheSplitOfASealedPieceSeesALaterPut);
+            case SKIP_SINGLE_PIECE_PROBE ->
+                runScript(new SplitTest(), SplitTest::cursorPageFromOnePieceIsNotServedByItsDeposedLeader);
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
                 runScript(
                         new UnappliedWriteTest(),

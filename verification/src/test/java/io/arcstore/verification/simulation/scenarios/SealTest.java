@@ -4,6 +4,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
@@ -76,6 +77,17 @@ class SealTest extends Scenario {
         if (change == Change.HOME_DRAIN) {
             operator.awaitResume();
         }
+    }
+
+    @Test
+    void coordinatorThatMissedTheSplitOfASealedPieceSeesALaterPut() {
+        createSealedPieces();
+        OWNERS.forEach(nodeId -> holdMessagesTo(nodeId, PeerMessage.TopologyUpdate.class));
+        splitBefore(ORDERS + "/33");
+
+        client.put(NEW_ORDER, NEW_VALUE).awaitValue();
+
+        assertLastOrder(NEW_VALUE);
     }
 
     @Test

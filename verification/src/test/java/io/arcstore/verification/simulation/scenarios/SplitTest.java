@@ -138,6 +138,34 @@ class SplitTest extends Scenario {
         assertThat(awaitValues(read)).containsExactly(NEW_VALUE, NEW_VALUE);
     }
 
+    /** The first piece fills the page, so the coordinator sends no validation. */
+    @Test
+    void cursorPageFromOnePieceIsNotServedByItsDeposedLeader() {
+        int limit = 50;
+        SubringQuery query = SubringQuery.ofDescendants(ORDERS, 1, limit, true);
+        for (int orderId = 100; orderId <= 101 + limit; orderId++) {
+            client.put(ORDERS + "/" + orderId, OLD_VALUE).awaitValue();
+        }
+        long pieceId = splitBefore(ORDERS + "/100");
+        moveArc(pieceId, OTHER_NODES);
+        awaitPreferredLeaders();
+        var firstPage =
+                client.read(List.of(query.withLimit(1))).awaitValue().subrings().getFirst();
+        client.readNextPage(query, firstPage).awaitValue();
+
+        String leaderId = cluster.getTopology().getPlacement(pieceId).preferredLeader();
+        List<String> followerIds =
+                OTHER_NODES.stream().filter(nodeId -> !nodeId.equals(leaderId)).toList();
+        enableUntilHealed(getLoop(leaderId)::setClockFrozen);
+        partitionHosts(List.of(leaderId), followerIds);
+        createClientOf(followerIds.toArray(String[]::new))
+                .put(ORDERS + "/" + (100 + limit), NEW_VALUE)
+                .awaitValue();
+
+        assertThat(awaitValues(client.readNextPage(query, firstPage)).getFirst())
+                .isEqualTo(NEW_VALUE);
+    }
+
     private Reply<Long> putBothDocuments(String value) {
         return client.write(List.of(Mutation.put(BILLING, value), Mutation.put(PROFILE, value)));
     }
