@@ -23,8 +23,15 @@ import org.jspecify.annotations.Nullable;
  * exports it while it is being split. Both must yield every document exactly once.
  *
  * @param callLock held during each read, so that none falls into a locality measurement
+ * @param exportsAllRoots whether a pass also exports the roots of the earlier passes, which scans every document of the cluster
  */
-record CursorCheck(ArcstoreClient client, long seed, BooleanSupplier isRunning, Lock callLock, Findings findings) {
+record CursorCheck(
+        ArcstoreClient client,
+        long seed,
+        BooleanSupplier isRunning,
+        Lock callLock,
+        boolean exportsAllRoots,
+        Findings findings) {
     private static final int ORDER_COUNT = 120;
     private static final int PAGE_LIMIT = 3;
     private static final Duration PAGE_INTERVAL = Duration.ofMillis(600);
@@ -44,6 +51,9 @@ record CursorCheck(ArcstoreClient client, long seed, BooleanSupplier isRunning, 
                     .mapToObj(orderId -> root + "/orders/" + orderId)
                     .toList();
             storeDocuments(coordinates);
+            if (!exportsAllRoots) {
+                allCoordinates.clear();
+            }
             allCoordinates.addAll(coordinates);
             new SplitRequester(client, root, isRunning, findings).startSplits(random.split());
 
@@ -56,11 +66,12 @@ record CursorCheck(ArcstoreClient client, long seed, BooleanSupplier isRunning, 
             });
             checkCoordinates(root, isDescending ? coordinates.reversed() : coordinates, pagedCoordinates);
 
+            String exported = exportsAllRoots ? collection : root;
             List<String> exportedCoordinates =
-                    collectCoordinates(collection, Duration.ofMillis(10), cursor -> exportPage(collection, cursor));
+                    collectCoordinates(exported, Duration.ofMillis(10), cursor -> exportPage(exported, cursor));
             Collections.sort(allCoordinates);
             Collections.sort(exportedCoordinates);
-            checkCoordinates(collection, allCoordinates, exportedCoordinates);
+            checkCoordinates(exported, allCoordinates, exportedCoordinates);
         }
     }
 

@@ -97,7 +97,7 @@ public final class FaultHarness implements Callable<Integer> {
         ClientOptions options = processes.getClientOptions();
         try (ArcstoreClient client = ArcstoreClient.connect(options);
                 Workload workload =
-                        new Workload(options, seed, callsPerSecond, cluster.getOutputDirectory(), findings)) {
+                        new Workload(options, seed, callsPerSecond, true, cluster.getOutputDirectory(), findings)) {
             ClusterObserver observer = new ClusterObserver(client, findings);
             try {
                 observer.waitUntilRecovered();

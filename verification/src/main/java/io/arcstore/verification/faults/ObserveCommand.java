@@ -37,6 +37,11 @@ final class ObserveCommand implements Callable<Integer> {
     @Option(names = "--output-directory", description = "Where histories that fail the check are saved.")
     private Path outputDirectory = Path.of("target");
 
+    @Option(
+            names = "--skip-cluster-scan",
+            description = "Export single roots only. An export above them scans every document of the cluster.")
+    private boolean skipsClusterScan;
+
     private final Findings findings;
 
     ObserveCommand(Findings findings) {
@@ -48,7 +53,8 @@ final class ObserveCommand implements Callable<Integer> {
         ClientOptions options = cluster.toClientOptions();
         Files.createDirectories(outputDirectory);
         try (ArcstoreClient client = ArcstoreClient.connect(options);
-                Workload workload = new Workload(options, seed, callsPerSecond, outputDirectory, findings)) {
+                Workload workload =
+                        new Workload(options, seed, callsPerSecond, !skipsClusterScan, outputDirectory, findings)) {
             for (int second = 0; second < durationSeconds; second += REPORT_INTERVAL_SECONDS) {
                 Waits.sleep(Duration.ofSeconds(REPORT_INTERVAL_SECONDS));
                 findings.logEvent(findings.formatProgress());

@@ -45,7 +45,13 @@ final class Workload implements AutoCloseable {
     private volatile boolean isStopped;
 
     /** Starts the load. The roots are named after {@code seed}, and must not exist yet. */
-    Workload(ClientOptions options, long seed, int callsPerSecond, Path outputDirectory, Findings findings) {
+    Workload(
+            ClientOptions options,
+            long seed,
+            int callsPerSecond,
+            boolean exportsAllRoots,
+            Path outputDirectory,
+            Findings findings) {
         this.findings = findings;
         this.seed = seed;
         this.callIntervalNanos = 1_000_000_000L / callsPerSecond;
@@ -60,7 +66,12 @@ final class Workload implements AutoCloseable {
             activeRoots.add(createRoot(index < GIANT_ROOT_COUNT));
         }
         CursorCheck cursorCheck = new CursorCheck(
-                clients.getFirst().client(), seed, () -> !isStopped, suspensionLock.readLock(), findings);
+                clients.getFirst().client(),
+                seed,
+                () -> !isStopped,
+                suspensionLock.readLock(),
+                exportsAllRoots,
+                findings);
         this.sender = CompletableFuture.allOf(startThread(this::sendCalls), startThread(cursorCheck::runPasses));
     }
 
