@@ -89,3 +89,23 @@ third.
   writing and parsing the reply. It was not profiled.
 - The profile of `import` is flat, led by JSON parsing. A million records took 8.8 s at a load average of 40. Import does not yield to
   foreground requests.
+
+## Two attempts without a gain
+
+Both ran alone on 32 cores, but the host was contended.
+
+A large write grows its input buffer and the codec's scratch buffer several times. We sized the first at once and retained the second, alternately on new clusters.
+The stalls, in milliseconds, overlap, so neither change was kept.
+
+| | Buffers grow | Buffers do not grow |
+|---|---|---|
+| put 4 MiB | 10, 19, 23 | 14, 16, 12 |
+| batch of 16 MB | 26, 47, 73 | 36, 59, 45 |
+
+`get` was run five times with each variant. The options were the serial collector, no performance counters, and no JFR events or machine id detection in Netty.
+
+| | Seconds | With the options |
+|---|---|---|
+| No archive | 1.07 to 1.36 | |
+| Dynamic class-data archive | 0.68 to 0.71 | 0.58 to 0.72 |
+| AOT cache | 0.67 to 0.76 | 0.59 to 0.73 |

@@ -30,3 +30,6 @@ No operation failed, and YCSB verified the content of every record read by key.
 The figure for E mostly shows a starved machine. Its first run, at a load average of 18, completed about 11,400 operations/s with a scan
 p99 of 22.5 ms, but 11% of its scans were refused. The binding made an exclusive bound by decrementing the key's last
 character, which turns `0` into `/`.
+
+A later series, alone on 32 cores but on a contended host, is in [docs/performance.md](../docs/performance.md#other-figures). E then completed
+17,500 operations/s without a refusal.

@@ -38,7 +38,7 @@ import org.bson.conversions.Bson;
 
 /**
  * MongoDB with one clustered collection, in which a page is one range scan. Profiles are BSON, so that {@code $set}
- * can patch them; other documents are opaque bytes. See journal/benchmark-peer-schemas.md for the alternatives.
+ * can patch them; other documents are opaque bytes.
  */
 public final class MongodbDriver implements Driver {
     /** The read concerns that the benchmark measures. */

@@ -21,7 +21,7 @@ import java.util.concurrent.Executors;
 
 /**
  * PostgreSQL with one table, in which a page is one prepared statement and one index scan on the primary. Documents
- * are text, so that reads convert nothing. See journal/benchmark-peer-schemas.md for the alternatives.
+ * are text, so that reads convert nothing.
  */
 public final class PostgresqlDriver implements Driver {
     private static final int READ_CONNECTION_COUNT = 24;
