@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** Deletes the top seller's newest orders and then the rest, and measures the read latency and the disk space. */
 record DeletionCheck(ArcstoreClient client, String seller, Marketplace marketplace, BulkRunner runner) {
@@ -27,6 +28,7 @@ record DeletionCheck(ArcstoreClient client, String seller, Marketplace marketpla
         long[] ids = marketplace.checker().getAcknowledgedOrderIds(Root.TOP_SELLER);
         int deletedCount = Math.min(MAX_DELETED_COUNT, ids.length / 2);
         Report.Latency before = measureAfterWarmup(ids, 0);
+        int nodeCountBefore = countContactedNodes();
         long grownDiskBytes = diskBytes.getAsLong();
         runner.runAll(
                 "deleted orders",
@@ -34,6 +36,8 @@ record DeletionCheck(ArcstoreClient client, String seller, Marketplace marketpla
                 id -> BulkRunner.retryCall(() -> client.deleteAsync(seller + "/" + Keys.toPath(id))));
         Report.Latency first = measureLastOrders(ids, deletedCount);
         Report.Latency after = measureAfterWarmup(ids, deletedCount);
+
+        int nodeCountAfter = countContactedNodes();
 
         long startNanos = System.nanoTime();
         client.deleteSubtree(seller + "/orders");
@@ -51,10 +55,20 @@ record DeletionCheck(ArcstoreClient client, String seller, Marketplace marketpla
                 first,
                 after,
                 empty,
+                nodeCountBefore,
+                nodeCountAfter,
                 deleteMillis,
                 initialDiskBytes,
                 grownDiskBytes,
                 diskBytes.getAsLong());
+    }
+
+    /** Returns the median number of nodes that take part in a read of the last orders. */
+    private int countContactedNodes() {
+        return IntStream.generate(() -> client.read(seller, LAST_ORDERS).nodes().size())
+                .limit(READ_COUNT)
+                .sorted()
+                .toArray()[READ_COUNT / 2];
     }
 
     private Report.Latency measureAfterWarmup(long[] ids, int firstIndex) {

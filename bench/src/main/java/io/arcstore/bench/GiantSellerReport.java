@@ -42,6 +42,8 @@ public record GiantSellerReport(
             Report.Latency firstReadsAfter,
             Report.Latency readsAfter,
             Report.Latency readsWhenEmpty,
+            int nodeCountBefore,
+            int nodeCountAfter,
             double recursiveDeleteMs,
             long initialDiskBytes,
             long grownDiskBytes,
@@ -74,6 +76,9 @@ public record GiantSellerReport(
         text.format(
                 "Cursor:         %d passes, %d errors; the last read %,d orders across %d epochs%n",
                 paging.passCount, paging.errorCount, paging.lastOrderCount, paging.lastEpochCount);
+        text.format(
+                "Last 10 orders: %d nodes per read before the deletes, %d after%n",
+                deletion.nodeCountBefore, deletion.nodeCountAfter);
         text.format(
                 "Disk:           %,d MiB before growth, %,d MiB after, %,d MiB after a recursive delete of %.0f ms%n",
                 deletion.initialDiskBytes >> 20,
