@@ -1,6 +1,6 @@
 # Giant roots: when to split, and how
 
-All process figures come from 12 or 24 nodes that shared 22 cores with other work, at load averages of 50 to 190, one run
+Up to "The stall at the first split", process figures come from 12 or 24 nodes that shared 22 cores with other work, at load averages of 50 to 190, one run
 each. Counts and shares are reliable. Latencies are mostly waits for a core, and only compare within one run.
 
 ## Problem
@@ -57,14 +57,99 @@ newest child and only the empty end is placed elsewhere.
 | Stripes came only after about 600,000 orders | Isolating the root was a split of its own, after which it was measured again. Leader balancing could also move the controller, which discards all rates. | The stripe split isolates the root itself, and the controller's leader stays | Before 110,000 orders, at 6,000 instead of 10,500 a second |
 | Deleted data seemed to keep its disk space | The measurement included the logs, which keep a bounded number of recycled segments | Measure the document stores | See the table |
 
+## The stall at the first split
+
+We had blamed the split for the refused orders. That was wrong. On 12 cores, the first of 41,030 refusals came 8 s after the traffic began, and no
+split for writes happens before 10 s. The scheduler's per-thread counters showed the cause: in their first 80 s the 24 JVMs spent 364 CPU-seconds compiling
+and 266 in their event loops, and the busiest loops waited for a core two to three times as long as they ran.
+
+The benchmark also hid the split itself, which fell into its warm-up. It now warms up with the ordinary traffic, then starts the seller at its full rate
+within the measurement. **Refusals ended with more cores, before any change below:** one build refused 32,877 orders on 12 cores and none on 21. We did not
+repeat the run on 12 cores afterwards.
+
+A stall remained. A profile of the seller's leader in steps of 100 ms, and the count of installed snapshots, led to these changes:
+
+| Finding | Change | Effect by itself |
+|---|---|---|
+| The growing arc outweighed all others, so the planner emptied its three nodes and refilled them after the split. Each piece then displaced 15 more arcs. | A piece counts as 2 mean arcs, and an unsplit root's first 256 MiB do not count | 47 replicas moved around the first split; 464 in a run without the second rule |
+| The new pieces could stay on three nodes for 7 s, and 229 MB then moved | A new piece skips the planner's 5 s of damping | Not measured; runs in which they moved at once copied 45 and 76 MB |
+| The split reloaded 32,768 write results for each of seven pieces: about 50 ms on the leader's loop | Array copies | Not separated from the next rows |
+| The routes were computed again for each queued write that the split refused: 28 ms | Reuse the last routes | |
+| The first writes to a piece had a floor index of 0 | Start at the split index | |
+
+The worst 2 s window of shoppers' pages had a p99 of 82 to 195 ms in three of four runs with some of these changes (55 ms in the fourth), and 52 ms with all of them and a heap
+allocated at the start. Before them it was 86 ms, so the gain in latency is within the spread. Each is one run on 21 cores shared with builds.
+
+| Also tried, once each | Result |
+|---|---|
+| Delay byte balancing by 30 s instead of discounting the root | Worked in two runs of three. In the third, 464 replicas moved. |
+| C1 only, on 12 cores | No refusals, but the seller's page settled at a median of 50 ms against 13 |
+| No uncommon traps (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`). A hot node logs 120 to 190 traps in the 2 s of the split. | Less compiling and the same stall: shoppers' p99 21 against 23 ms over the first 24 s |
+| Nice 10 for C2, and a 0.5 ms scheduler slice for the loop and the log | 24 against 32 ms, which is within the spread |
+
+## Full runs with seals
+
+Nodes of commit 5229320, on 22 cores; [docs/giant-roots.md](../docs/giant-roots.md#measuring) has the totals, and
+[cross-arc-protocols.md](cross-arc-protocols.md#emptied-pieces) the design of seals. A read of the last 10 orders involved 9 nodes before the deletes and 11
+after with stripes, and 5 and 3 with ranges. The first 1,000 reads after the deletes had a p99 of 5.6 and 4.7 ms, against 1.9 and 1.7 ms five seconds later.
+
+The p99 of each window, in ms. A window has only about 300 pages of the seller, so one stall of 0.1 s decides its p99.
+
+| Start, s | Increasing: shopper | Seller's page | Order | Random: shopper | Seller's page | Order |
+|---|---|---|---|---|---|---|
+| 0 | 33 | 516 | 672 | 22 | 152 | 142 |
+| 10 | 4 | 14 | 14 | 19 | 204 | 58 |
+| 20 | 2 | 8 | 8 | 4 | 11 | 9 |
+| 30 | 3 | 10 | 14 | 4 | 8 | 8 |
+| 40 | 2 | 10 | 7 | 3 | 11 | 6 |
+| 50 | 2 | 6 | 7 | 4 | 7 | 7 |
+| 60 | 6 | 17 | 14 | 4 | 8 | 7 |
+| 70 | 9 | 21 | 19 | 4 | 9 | 49 |
+| 80 | 23 | 122 | 75 | 3 | 8 | 14 |
+| 90 | 5 | 14 | 9 | 4 | 6 | 7 |
+| 100 | 5 | 13 | 10 | 11 | 30 | 21 |
+| 110 | 2 | 6 | 6 | 9 | 27 | 17 |
+| 120 | 2 | 6 | 7 | 5 | 10 | 46 |
+| 130 | 2 | 6 | 9 | 4 | 8 | 7 |
+| 140 | 2 | 7 | 5 | 4 | 10 | 8 |
+| 150 | 8 | 51 | 39 | 4 | 8 | 7 |
+| 160 | 2 | 6 | 7 | 5 | 8 | 8 |
+| 170 | 2 | 6 | 5 | 5 | 9 | 7 |
+| 180 | 2 | 6 | 6 | 4 | 8 | 7 |
+| 190 | 4 | 10 | 8 | 7 | 15 | 12 |
+| 200 | 3 | 8 | 41 | 13 | 23 | 18 |
+| 210 | 4 | 9 | 6 | 14 | 51 | 55 |
+| 220 | 10 | 44 | 25 | 11 | 20 | 16 |
+| 230 | 5 | 11 | 9 | 11 | 23 | 38 |
+| 240 | 5 | 10 | 10 | 7 | 16 | 12 |
+| 250 | 5 | 10 | 12 | 9 | 13 | 13 |
+| 260 | 4 | 19 | 8 | 7 | 11 | 13 |
+| 270 | 4 | 11 | 8 | 6 | 10 | 8 |
+| 280 | 4 | 10 | 8 | 6 | 14 | 9 |
+| 290 | 4 | 12 | 8 | 6 | 10 | 8 |
+| 300 | 6 | 28 | 15 | 5 | 10 | 7 |
+| 310 | 2 | 6 | 6 | 5 | 11 | 8 |
+| 320 | 2 | 5 | 13 | 6 | 7 | 8 |
+| 330 | 2 | 8 | 5 | 5 | 6 | 7 |
+| 340 | 2 | 5 | 5 | 5 | 9 | 6 |
+| 350 | 3 | 7 | 10 | 4 | 11 | 6 |
+| 360 | 3 | 7 | 6 | 4 | 7 | 7 |
+| 370 | 4 | 18 | 13 | 4 | 5 | 6 |
+| 380 | 2 | 6 | 6 | 7 | 14 | 10 |
+| 390 | 2 | 7 | 5 | 7 | 15 | 15 |
+| 400 | 1 | 4 | 4 | 13 | 25 | 19 |
+| 410 | 2 | 5 | 5 | 23 | 41 | 142 |
+| 420 | 2 | 5 | 9 | 17 | 104 | 72 |
+| 430 | 2 | 5 | 6 | 14 | 26 | 47 |
+| 440 | 2 | 8 | 6 | 9 | 17 | 20 |
+| 450 | 4 | 13 | 33 | 6 | 12 | 16 |
+| 460 | 2 | 6 | 32 | 5 | 11 | 9 |
+| 470 | 3 | 9 | 6 | 5 | 11 | 9 |
+
 ## Open
 
-**The last 10 orders are slower after a million newer ones are deleted.** The read has to cross the emptied pieces: the median
-rose from 5.0 to 15.6 ms. The coordinator now remembers the version at which a piece was empty and only validates it, which
-removes the additional round trips but not the additional messages. It now rises by a factor of 1.6 with stripes and 4.7 with
-ranges. Removing that needs merges of arcs.
-
-**Writes are refused when the nodes lack CPU.** At 10,500 orders a second and a load average up to 190, the client's load
-shedding refused 1.5% of the orders; at 8,000 and a load average of 100, 0.09%. No run had idle cores, so a
-contribution of the split itself is not excluded. Shedding only after an answer has taken a tenth
-of the timeout made goodput collapse in the overload model, and was dropped.
+- **The first split** hits a loop that is already 65% busy, so its backlog drains slowly. It loads classes for about 35 ms, and every queued write is
+  refused, sent again and validated again. Handing those writes to the local piece would avoid the retries.
+- **With random ids all pieces reach the size limit together.** At 410 s, compactions after their moves took 5.2 cores. Staggering those splits is untried.
+- **The seller's page is slow about every 70 s with stripes**, which matches the cuts and moves of their tails. We have no profile of that.
+- The stall on the [fleet](fleet.md) was not measured again.
