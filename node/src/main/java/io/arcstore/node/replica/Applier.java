@@ -21,6 +21,9 @@ final class Applier {
     private static final Codec<Command> CODEC = Codec.of(Command.class);
     private static final int MAX_RUN_BYTES = 1 << 20;
 
+    /** A long backlog refills the store as soon as it has room, so it must leave a part to the other replicas. */
+    private static final double BACKLOG_STORE_SHARE = 0.75;
+
     private final ArcReplica replica;
     private final ArcStateMachine machine;
     private final BufferedStore store;
@@ -42,7 +45,7 @@ final class Applier {
         while (!isWaiting
                 && isAttached()
                 && machine.getAppliedIndex() < replica.getRaft().getLog().getCommitIndex()) {
-            if (store.isBackedUp(1)) {
+            if (store.isBackedUp(getStoreShare())) {
                 isWaiting = true;
                 store.runAfterWrites(this::resume);
                 return;
@@ -61,6 +64,14 @@ final class Applier {
                 workingSet.loadFromStore(store, machine.getKeyspace(), () -> continueRun(run, workingSet));
             }
         }
+    }
+
+    /** Returns the share of the store's limit of unwritten bytes up to which this replica may apply entries. */
+    private double getStoreShare() {
+        RaftLog log = replica.getRaft().getLog();
+        return isAttached() && log.getByteCount(machine.getAppliedIndex(), log.getCommitIndex()) > MAX_RUN_BYTES
+                ? BACKLOG_STORE_SHARE
+                : 1;
     }
 
     /** A run is consecutive writes, or one other entry, because those change what later entries depend on. */
@@ -85,6 +96,7 @@ final class Applier {
     }
 
     private void applyRun(List<DecodedEntry> run, WorkingSet workingSet) {
+        double storeShare = getStoreShare();
         for (int offset = 0; offset < run.size() && isAttached(); offset++) {
             DecodedEntry decoded = run.get(offset);
             List<ArcState> pieces = new ArrayList<>(0);
@@ -100,7 +112,7 @@ final class Applier {
                 break;
             }
             replica.onApplied(decoded.entry(), decoded.command(), outcome, pieces);
-            if (store.isBackedUp(1)) {
+            if (store.isBackedUp(storeShare)) {
                 break; // Small patches can produce large documents.
             }
         }
