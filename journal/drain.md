@@ -62,3 +62,4 @@ the relays of an epoch were spread over the machines and encode it once; the fir
 
 No live node was listed as unconfirmed. `--all` takes 79 epochs, half of which only copy the reported fences into the rows. The reports already prove those commits, so a
 caller no longer waits for these epochs when there are several, and the next epoch follows within 5 ms of a commit instead of 15. Larger epochs were not tried, since each blocks every event loop.
+With both changes and a class archive, three rounds of `--all` took 3.6 to 4.5 s for either command.

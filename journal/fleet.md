@@ -71,3 +71,37 @@ Three things remain unexplained or unfixed:
   window, and that was also the first window at the full rate, so its generator may be the cause as well as its nodes. We have no profile of either.
 - In both runs many generators fell behind for 20 to 30 s, about 45 s after they started, while the nodes' CPU stayed level. We suspect their compilers or the growth of their heaps from 2 to 4 GB; use a fixed heap.
 - The drain again listed live nodes as unconfirmed, nine of 260, in spite of the limit on status calls. That build still ran two status queries at once. The command was not measured after the second was removed.
+
+## Run 4: 130 machines of 6 cores with two nodes each, 120 generators
+
+In runs 2 and 3, steady page p99 had been 94 and 41 ms at a median of 9, and run 3 had moved 8.6% of the bytes, the growing seller's pieces included. Full-size documents were not run again.
+
+This time we measured slices of 12 and 24 nodes first, each beside a bare UDP echo. They led to one-round-trip-reads.md; idle-nodes.md and drain.md have the other changes.
+With 120 generators no single one sends 1% of the pages, and with fixed, pre-touched heaps their p99 send delay was 1.5 ms at the median and at most 11.
+
+The median fell to 4 ms, and 94% of the reads took one round trip. But the slice did not predict the tail: its p99 of 11 ms became 26, as the bare round trip's went from
+7 to 17. The ratio is 1.5 in both, which fits a page that waits for the slower of two round trips. A tenth of the storage machines lost 0.9 cores or more to their hosts.
+Hedging cannot hide that within the limit of 1% of pages on a third node.
+
+### Writes that failed when a zone returned
+
+139 writes failed within 20 s of the restart of 66 nodes, and others took up to their timeout of 10 s. Run 2 had shown a write of 8.6 s in the same phase, which we had not pursued.
+The slice did not show it. The counters had one node applying 43,000 writes/s for about 20 s, evidently replaying a stripe of the top seller, and the number of slow writes
+fitted the arcs of one node.
+
+Replicas stop applying while the store's buffer is full, and resume in the order in which they stopped. The one with the long backlog resumes first and fills the buffer again, so the others
+apply nothing until it has finished. Their logs are current, so they are given leaderships all the same. `ApplyBacklogTest` reproduces that. A replica with more than 1 MiB to
+apply now stops at three quarters of the limit.
+
+A comparison on two clusters of eight real nodes, at 9,000 writes/s and with 30 s of power loss, was inconclusive. With the fix, a node replayed 29,000 writes/s while the slowest
+ordinary write took 71 ms. But the old build showed no such replay, and no stall either. So the defect is proven, and that it caused these failures is not.
+
+## 1,000 nodes again
+
+- **Peers had not grown with the cluster.** 24 and 240 are multiples of three and 1,000 is not. In the initial placement the nodes' intervals then no longer end together, which gives each four
+  peers per layer instead of two. A few nodes now form a group of their own in each layer, and the mean is below 8.5 for 25, 260 and 1,000 nodes.
+- **The controller's fan-in stays.** Relaying reports up the broadcast tree would bound its connections, but would keep the relays from being idle, and batching them there would delay a
+  report by an interval per hop. Resume would still need a direct call to everything below a paused relay. We did not build it.
+- **Throughput is still open.** With eight nodes on four cores, the compilers saturate a machine for three minutes, and afterwards larger batches absorb more load, so CPU per page says little.
+  The number of clients matters too. 64 nodes served 1,400 pages/s each to 5 clients with a p99 of about 450 ms, and 1,100 to 48 clients with 250 to 1,100 ms per window and failures during the warm-up.
+  Showing 80% of that takes 880,000 pages/s and, by estimate, 400 more cores of generators, which we did not run.

@@ -34,3 +34,6 @@ report to the controller came after more than 600 ms of silence, so both sides t
 On separate machines the event loop fell from 1.8% to 0.2 to 0.3%. The rest is ZGC's director thread: 0.35 to 0.7% with eight nodes on a
 machine, and 0.6 to 1.1% with one. We found no option that sets its rate. Another collector would avoid it, but the pauses in
 garbage-collector.md cost more than half a percent of a core is worth.
+
+At 1,000 nodes the median is now 1.1%, so the target is still missed. That sample was taken 30 s after the cluster's creation, with the compilers at a mean of 0.4%.
+After writes, a node also becomes active each time that it evicts their recorded results, for up to five minutes.
