@@ -27,6 +27,13 @@ failover, and terms taken from the wall clock would have made a promise depend o
 Reading the same code showed a related case that no seed has hit. With a vacant seat, two candidates could each win with a
 different surviving voter, in the same term. Those elections now also draw a random term and store it.
 
+**A restarted node deleted committed entries** (seed 75714, one of 100,000; the code was also in 0.1.0). An arc was ordered off n4 in
+epoch 5 and back in epoch 6, after which n4 acknowledged entries. Its log was durable, but its topology had not been flushed since
+epoch 4. After a power loss it adopted epoch 5 from a peer that was also behind, found the arc placed elsewhere, and deleted its
+replica. The only other copy of those entries was on a disk that had just been emptied. A node now keeps a replica whose logged
+membership is newer than its topology. With that change the seed has the same trace up to the deletion, and passes. Flushing the
+store at each epoch would also work, but would write a table file per epoch during a growth. The first 142,000 seeds missed this.
+
 **A drain reported success without its fences** (seed 2908). While a drain waited, a resume and a drain of other nodes
 committed. The waiter saw "draining, nothing pending". The progress now names the drained nodes, and both requests carry
 the epoch that they rely on, so a delayed duplicate cannot undo a later one.

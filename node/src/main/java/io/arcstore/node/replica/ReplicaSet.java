@@ -172,10 +172,16 @@ public final class ReplicaSet {
         return peerIds;
     }
 
-    /** Returns whether the topology no longer places the replica on this node. */
+    /**
+     * Returns whether the topology no longer places the replica on this node. After a restart the topology can be older than
+     * the move that brought the arc back here, and the replica may have acknowledged entries since that move.
+     */
     public boolean isUnplaced(ArcReplica replica) {
         Placement placement = replica.findPlacement();
+        Membership membership = replica.getRaft().getLog().getMembership();
         return placement != null
+                && (membership == null
+                        || membership.epoch() <= context.topology().get().getEpoch())
                 && !placement.arc().owners().contains(context.nodeId())
                 && !placement.getInvolvedNodes().contains(context.nodeId());
     }

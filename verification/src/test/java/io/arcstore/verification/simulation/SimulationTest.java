@@ -88,7 +88,7 @@ class SimulationTest {
     @ValueSource(
             longs = {
                 10, 19, 33, 52, 114, 151, 241, 714, 1175, 1282, 1344, 2158, 2342, 2908, 3577, 3861, 3936, 7836, 8283,
-                10958, 12604
+                10958, 12604, 75714, 211339
             })
     void seedThatOnceFailedPasses(long seed) {
         runPassingSeed(seed);
