@@ -101,7 +101,7 @@ final class RocksOptions implements AutoCloseable {
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setCompressionPerLevel(List.of(Boolean.getBoolean("x.nol0") ? CompressionType.NO_COMPRESSION : CompressionType.LZ4_COMPRESSION, CompressionType.LZ4_COMPRESSION)).setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
+                .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
                 .setMaxBytesForLevelBase(4 * memtableBytes);
     }
 

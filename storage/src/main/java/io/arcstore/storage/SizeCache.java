@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class SizeCache {
     static final int UNKNOWN = Integer.MIN_VALUE;
 
-    static final boolean OFF = Boolean.getBoolean("x.nosize"); private static final int SLOT_BYTES = 2 * Long.BYTES;
+    private static final int SLOT_BYTES = 2 * Long.BYTES;
     private static final int MAX_SLOT_COUNT = 1 << 20;
 
     private final Hasher128 hasher =
@@ -38,7 +38,7 @@ final class SizeCache {
         boolean isHit = slots[offset] == hash.getLeastSignificantBits() && previous >>> Integer.SIZE == generation;
         slots[offset] = hash.getLeastSignificantBits();
         slots[offset + 1] = generation << Integer.SIZE | Integer.toUnsignedLong(size);
-        return isHit && !OFF ? (int) previous : UNKNOWN;
+        return isHit ? (int) previous : UNKNOWN;
     }
 
     /** Forgets every size. Any change that bypasses {@link #replaceSize} must call it. */

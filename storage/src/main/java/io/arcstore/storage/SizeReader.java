@@ -98,7 +98,7 @@ final class SizeReader implements AutoCloseable {
                 while (runEnd < end && RecordCodec.haveSameRootPrefix(keys.get(index), keys.get(runEnd))) {
                     runEnd++;
                 }
-                boolean isNew = !SizeCache.OFF && 
+                boolean isNew =
                         runEnd - index >= MIN_KEYS_PER_SEEK && isRangeEmpty(keys.get(index), keys.get(runEnd - 1));
                 for (; index < runEnd; index++) {
                     lengths[index] = isNew ? RocksDB.NOT_FOUND : rocks.get(readOptions, keys.get(index), NO_BYTES);

@@ -40,7 +40,7 @@ public final class ReadConfirmer {
     private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
     private static final int MAX_PROBING_BARRIERS = 16_384;
-    static final boolean PREFETCH = !Boolean.getBoolean("x.noprefetch"); private static final int BEST_WITNESS_SCORE = 3;
+    private static final int BEST_WITNESS_SCORE = 3;
     private static final long ANY_TOKEN = Voter.VACANT;
 
     private final NodeContext context;
@@ -135,7 +135,7 @@ public final class ReadConfirmer {
         while (!answeredRounds.isEmpty()) {
             AnsweredRound answered = answeredRounds.remove();
             Round round = answered.round();
-            if (PREFETCH) prefetchRoots(round);
+            prefetchRoots(round);
             for (int index = 0; index < round.probes.size(); index++) {
                 Probe probe = round.probes.get(index);
                 if (probe.isCurrent()) {

@@ -23,7 +23,7 @@ public final class WriteResolver {
     /** A larger result is not worth its bytes in the log. */
     private static final int MAX_LOADED_BYTES = 4 << 10;
 
-    private static final int MAX_LOADED_DOCUMENTS = Boolean.getBoolean("x.noresolve") ? 0 : 2;
+    private static final int MAX_LOADED_DOCUMENTS = 2;
     private static final int MAX_SCANNED_ENTRIES = 256;
 
     private WriteResolver() {}
@@ -44,7 +44,7 @@ public final class WriteResolver {
         Extent extent = machine.getArc().extent();
         WorkingSet workingSet = new WorkingSet();
         workingSet.require(write.mutations(), extent);
-        if (MAX_LOADED_DOCUMENTS == 0 || workingSet.getPositions().isEmpty()
+        if (workingSet.getPositions().isEmpty()
                 || log.findLastAffecting(write.root().getRootHash(), machine.getAppliedIndex(), MAX_SCANNED_ENTRIES)
                         != 0
                 || machine.screenWrite(write) != null

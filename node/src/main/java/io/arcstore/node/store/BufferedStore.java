@@ -54,7 +54,7 @@ public final class BufferedStore {
     /** A batch that has grown by this many operations during one delay gets another delay. */
     private static final int BUSY_OPERATION_COUNT = 16;
 
-    private static final int MAX_DELAYS_PER_BATCH = Boolean.getBoolean("x.nobatch") ? 1 : 20;
+    private static final int MAX_DELAYS_PER_BATCH = 20;
     /** A read that needs more unwritten changes of one root than this has them written, which helps the next read. */
     private static final int MAX_OVERLAY_CHANGES = 128;
 

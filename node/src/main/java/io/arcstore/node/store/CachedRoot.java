@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedRoot {
     private static final int MAX_ROOT_BYTES = 256 << 10;
-    private static final int MAX_PREFETCH_BYTES = Boolean.getBoolean("x.noprefetch") ? 0 : 20 << 10;
+    private static final int MAX_PREFETCH_BYTES = 20 << 10;
     private static final int ROOT_OVERHEAD_BYTES = 120;
     private static final int CHANGE_OVERHEAD_BYTES = 128;
 

@@ -30,7 +30,7 @@ final class Connection extends ByteToMessageDecoder {
     /** The first buffer of an iteration; later ones are larger. A frame of up to half this size never makes one grow. */
     private static final int OUTPUT_BUFFER_BYTES = 32 << 10;
 
-    private static final int EARLY_FLUSH_BYTES = Boolean.getBoolean("x.noearly") ? 1 << 30 : 3 * OUTPUT_BUFFER_BYTES;
+    private static final int EARLY_FLUSH_BYTES = 3 * OUTPUT_BUFFER_BYTES;
 
     private final ConnectionSet connections;
     private final NodeLoop loop;

@@ -17,7 +17,7 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
     /** Tasks that keep deferring further tasks yield to the sockets after this many rounds. */
     private static final int MAX_DEFERRED_ROUNDS = 8;
 
-    static final boolean PEER_FIRST = !Boolean.getBoolean("x.nopeer"); private final PacedEventLoop eventLoop = new PacedEventLoop();
+    private final PacedEventLoop eventLoop = new PacedEventLoop();
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
@@ -83,7 +83,7 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
     }
 
     void requestFlush(Connection connection) {
-        (PEER_FIRST && connection.isPeer() ? unflushedPeerConnections : unflushedConnections).add(connection);
+        (connection.isPeer() ? unflushedPeerConnections : unflushedConnections).add(connection);
         queueIterationEnd();
     }
 

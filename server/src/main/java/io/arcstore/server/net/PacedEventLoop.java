@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * than a cached page, so this trades about a millisecond for larger batches; see journal/page-path.md.
  */
 final class PacedEventLoop extends SingleThreadIoEventLoop {
-    private static final long MAX_INTERVAL_NANOS = Boolean.getBoolean("x.nopace") ? 400_000 : 1_500_000;
+    private static final long MAX_INTERVAL_NANOS = 1_500_000;
 
     /** Above the rate of a client that waits for each answer, which would gain nothing from the delay. */
     private static final int MIN_FRAMES_PER_SECOND = 8_000;
