@@ -173,7 +173,7 @@ public final class ReplicaSet {
     }
 
     /**
-     * Returns whether the topology no longer places the replica on this node. After a restart the topology can be older than
+     * Returns whether the topology no longer places the replica on this node. A delayed or restored topology can be older than
      * the move that brought the arc back here, and the replica may have acknowledged entries since that move.
      */
     public boolean isUnplaced(ArcReplica replica) {

@@ -33,7 +33,8 @@ enum PlantedBug implements Runnable {
     RESOLVE_BEFORE_UNAPPLIED_WRITE,
     READ_BEFORE_COMMITTED_WRITE,
     IGNORE_UNWRITTEN_CHANGES,
-    SKIP_SINGLE_PIECE_PROBE;
+    SKIP_SINGLE_PIECE_PROBE,
+    DELETE_BY_STALE_TOPOLOGY;
 
     List<CodeChange> getChanges() {
         return switch (this) {
@@ -73,6 +74,7 @@ enum PlantedBug implements Runnable {
             case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
             case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotInstaller", "loadSeals", 0));
             case SKIP_SINGLE_PIECE_PROBE -> List.of(replaceCalls("node.crossarc.PieceReader", "holdNanos", 1L));
+            case DELETE_BY_STALE_TOPOLOGY -> List.of(replaceCalls("node.replica.ReplicaSet", "epoch", 0L));
             case LOSE_SEALS_IN_SPLIT -> List.of(replaceCalls("node.replica.ReplicaSet", "loadSeals", 0));
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
                 List.of(replaceCalls("node.state.WriteResolver", "findLastAffecting", 0L));
@@ -103,6 +105,7 @@ enum PlantedBug implements Runnable {
             case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
             case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
             case RESUME_AROUND_PEER -> "P5";
+            case DELETE_BY_STALE_TOPOLOGY -> "the deleted replicas";
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT, LOSE_SEALS_IN_SPLIT -> "the last order";
             case RESOLVE_BEFORE_UNAPPLIED_WRITE -> "expected: NOT_FOUND";
             case APPLY_RETRY_TWICE -> "the version of the retry";
@@ -158,6 +161,8 @@ enum PlantedBug implements Runnable {
                 runScript(new SealTest(), test -> test.putIntoASealedPieceIsVisibleToTheNextRead(SealTest.Change.MOVE));
             case LOSE_SEALS_IN_SPLIT ->
                 runScript(new SealTest(), SealTest::coordinatorThatMissedTheSplitOfASealedPieceSeesALaterPut);
+            case DELETE_BY_STALE_TOPOLOGY ->
+                runScript(new RegressionTest(), RegressionTest::delayedEpochDoesNotDeleteAReplicaThatHasMovedBack);
             case SKIP_SINGLE_PIECE_PROBE ->
                 runScript(new SplitTest(), SplitTest::cursorPageFromOnePieceIsNotServedByItsDeposedLeader);
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->

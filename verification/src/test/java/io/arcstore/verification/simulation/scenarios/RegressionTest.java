@@ -5,7 +5,9 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
+import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.DiskImage;
@@ -113,6 +115,22 @@ class RegressionTest extends Scenario {
         patchSender.accept(1500);
 
         assertThat(getCounter("n2", "checkpoints")).isPositive();
+    }
+
+    @Test
+    void delayedEpochDoesNotDeleteAReplicaThatHasMovedBack() {
+        MessageHold epochs = holdMessagesTo("n3", PeerMessage.TopologyUpdate.class);
+        moveArc(ARC_ID, List.of("n1", "n2", "n4"));
+        moveArc(ARC_ID, OWNERS);
+        holdMessagesTo("n2", RaftMessage.Append.class);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+
+        epochs.release();
+        cluster.runFor(200 * MILLISECOND);
+
+        assertThat(getCounter("n3", "replicas_deleted"))
+                .as("the deleted replicas")
+                .isZero();
     }
 
     @Test
