@@ -16,5 +16,5 @@ alternately, three times. The load inflates every pause and made the latencies u
 Nodes use ZGC. Below 512 MiB of heap they use the serial collector, which has compressed pointers and no threads of its own: such nodes exist
 to fit hundreds on one machine.
 
-ZGC commits its initial heap at startup, by default a 64th of the machine. With 125 GB, the first class loaded after 1.0 s. The launcher
-passes `-Xms64m`.
+ZGC commits its initial heap at startup, by default a 64th of the machine. With 125 GB, the first class loaded after 1.0 s. Without `--memory` the launcher
+therefore passes `-Xms64m`. With it, the whole heap is touched at the start, because [its growth stalled the event loop](page-path.md#the-second-design).

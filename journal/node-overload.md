@@ -79,7 +79,9 @@ row, and other processes may have disturbed the second.
 | 83ef09a | 2 | 86,260 | 75% | 30 ms | 24 ms | 0 | 281 ms |
 
 No run passed every check. The clients must refuse 320,000 to 410,000 calls/s on three or four cores, and already at 310,000 calls/s they
-reported saturated I/O threads. That may explain the low shares; a run with more client cores would tell. Writes are 16% of the calls but 9 to 14%
+reported saturated I/O threads. With 7 to 17 client cores and three for the nodes, three runs (one on about 8103034, two on d84b7a9)
+had peaks of 100,000 to 136,000 calls/s and passed every check but the latency beside floods; [their figures](../docs/guarantees.md#overload) are in the manual.
+Another benchmark overlapped the first. Writes are 16% of the calls but 9 to 14%
 of the successes at 5x, probably because a read can take any owner with room.
 
 Stalls: `bench --rate 20000` for 36 s on three nodes with four cores, with six SIGSTOPs of 400 ms (twice each: all nodes, one node, the

@@ -1,7 +1,7 @@
 # The CPU of a page
 
-The goal is 6 times PostgreSQL's pages per CPU-second. PostgreSQL served 5,600 at 30,000 pages/s here, so a page may cost about
-30 µs, with its 0.19 writes on three replicas. **We did not get there.** At 70,000 pages/s a page costs 61 µs. The final figures
+The goal is 6 times PostgreSQL's pages per CPU-second. PostgreSQL's best is 7,000 here, so a page may cost 24 µs, with its 0.19 writes
+on three replicas. **We did not get there.** The first design took 61 µs, and the [second](#the-second-design) takes 33. The final figures
 are in [docs/performance.md](../docs/performance.md).
 
 ## Method
@@ -10,7 +10,7 @@ are in [docs/performance.md](../docs/performance.md).
 lanes ran side by side on an otherwise idle virtual machine. There were 50,000 shoppers unless stated. No run had a wrong answer.
 The variants are in commit fe561c6.
 
-## Where the time goes
+## Where the time went in the first design
 
 From the scheduler's per-thread counters at 70,000 pages/s, in three runs of 30 s with one lane. The split of the event loop
 applies the proportions of one sampling profile, taken at 45,000 pages/s on a busier machine.
@@ -80,3 +80,71 @@ log segments, was wrong: recycling 64 instead of 16 changed nothing. The larger 
 and RocksDB stops writes while two memtables are unflushed. With three, three of the four stalls of a 45 s run were gone, and the slowest
 write after the fourth second took 0.4 s. One stall remained, with 3,552 refusals against 155 to 209 before. That run shared the machine with
 the simulator, and each variant ran once.
+
+## The second design
+
+We had estimated that anything below 48 µs needed a storage engine of our own. That was wrong: much of the storage cost came from how we fed RocksDB.
+
+| Finding in the profile | Change |
+|---|---|
+| A batch was cut every 50 ms, and by each cache miss on a root that it changed. Each wrote 3 or 4 keys per arc, and every insert into the skip list missed the processor's cache. | Batches of up to 1 s. Reads see unwritten changes through `OverlayView`. |
+| The lookups for exact counts took 8% of the CPU. | `SizeCache`, and one seek for a run of appended keys. |
+| Followers read the target of each patch from RocksDB, and the arc's reads waited for that. | `WriteResolver`: the leader logs the result. Its reads wait only for entries of their own root. |
+| A search and ten backward copies in a cached root waited for memory one miss at a time. | One loop loads its cache lines first, and another the table entries of a whole round. |
+| The kernel copied replies that had already left the processor's cache. | Replies are sent once 96 KiB of buffers are full. |
+| A probe and its answer each waited for a whole iteration of page copies. | Peers are flushed before pages are served. |
+
+Single runs of 25 s after 24 s of warm-up, alone on the machine, in order of time. The first two measured 40 s on a contended host. The last three contained no compaction,
+which raises their figures by about 10%.
+
+| Step | Pages/s | Per CPU-second | p99, ms |
+|---|---|---|---|
+| The first four changes, without the loop over a round | 90,000 | 25,187 | 154 |
+| Pacing of 1.5 ms instead of 0.4 | 90,000 | 25,712 | 5% refused |
+| A pipelined read window, early replies, 1.2 ms | 100,000 | 29,428 | 54 |
+| The same, heap allocated at the start | 70,000 | 27,174 | 9.4 |
+| The same | 130,000 | | 17% refused |
+| Peers flushed first, heap on demand | 90,000 | 30,267 | 78 |
+| **The same, heap allocated at the start** | 90,000 | 32,633 | 8.8 |
+| The same, pacing of 2 ms | 90,000 | 34,279 | 11.4 |
+
+- **The refusals at 70% load were ours.** Once requests queued, a node started all 512 permitted reads in one round, and idled until a witness in
+  an equally long iteration answered. The queue then never drained. Now 2,048 may be active, and each poll starts 256.
+- **The stalls 35 s after the start were the heap.** It grew from 64 MiB, and the loop took the page faults. Without a preallocated heap 7 of 25 seconds had a p99
+  of 29 to 193 ms; with one, none exceeded 13. It costs about a second per GiB at the start.
+- **Thread model.** Two shared-nothing loops per replica's cores, as six nodes of 4 GiB, served 110,000 pages/s at 22,630 per CPU-second and a p99 of 24 ms. They use more of
+  the cores, but each has five peers and smaller batches. One loop per node stays.
+- Without pacing, 40,000 pages/s gave 11,110 per CPU-second and a p99 of 8.4 ms. So pacing is not what prevents a p99 of 2 ms: single seconds had 1 to 18 ms.
+- Not kept: an uncompressed level 0 cut flushes from 1.0 to 0.4 µs per page, but doubles that level's size. Netty without accessibility checks showed no gain.
+- In the write-only mix, reader threads took 0.66 of 3.8 cores for patch targets, because no page had cached them. The leader now loads the target before it logs the patch.
+  We expected 11,900 writes per CPU-second instead of 9,262, and measured 8,974 to 10,380, though on a larger store.
+
+ABLATION
+
+## What stands in the way
+
+Per-thread CPU at 100,000 pages/s, in a run of 31.4 µs per page. The loop is split by a sampling profile of its busiest node in the same run.
+
+| Part | µs per page | Estimated floor of this design |
+|---|---|---|
+| Sockets and wake-ups: 9 KB through loopback TCP, with the receiver's half of the stack | 6.7 | 6 |
+| Cache lookup and copying the reply | 4.7 | 2.5 |
+| Decoding, routing and confirming | 2.6 | 1.5 |
+| Validating JSON with Jackson | 1.6 | 0.5 |
+| Replicating and applying, on three replicas | 3.8 | 3 |
+| Log syncs | 2.2 | 1.5 |
+| RocksDB batches and size lookups | 3.1 | 2 |
+| Flushes and compactions | 5.1 | 4.5 |
+| Collector, compiler, readers | 1.6 | 1 |
+| **Sum** | **31.4** | **22.5** |
+
+The floor is the goal, and the profile is flat: its top entries are the kernel's copy (6.3% of the loop), our copy (4.5%) and the prefetch (4.3%). Closing the gap
+would take every row at once, including a JSON validator of our own beside Jackson and replies sent from off-heap memory without a copy. The only large row left is
+compaction, which grows with the data, and whose cure is to store it uncompressed.
+
+The busiest loop, which leads the top seller, limits three nodes to about 100,000 pages/s, while three of the six cores idle.
+
+**The tail through faults** remains above 15 ms at 20,000 pages/s per node. In the run on a quiet host, the first two pauses had worst seconds of 172 and 363 ms, and the
+last three 18 to 23. Together with the [measurements of floods](node-overload.md), that points to deoptimization: the first fault takes branches that were never
+compiled, and the loop runs slowly until they are. We have no profile of those seconds. The one run with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` met a contended host and
+refused requests throughout, so it decides nothing. Compiling the fault paths during the start is untried.
