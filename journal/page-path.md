@@ -119,7 +119,26 @@ which raises their figures by about 10%.
 - In the write-only mix, reader threads took 0.66 of 3.8 cores for patch targets, because no page had cached them. The leader now loads the target before it logs the patch.
   We expected 11,900 writes per CPU-second instead of 9,262, and measured 8,974 to 10,380, though on a larger store.
 
-ABLATION
+### Each change alone
+
+Commit 9f27d96 has a switch for each. One run of 20 s per row, in this order, at 70,000 pages/s beside another cluster.
+
+| Disabled | Pages per CPU-second | p99, ms |
+|---|---|---|
+| Nothing | 25,333 | 9.7 |
+| Pacing above 0.4 ms | 21,172 | 29 |
+| Batches above 50 ms (the overlay stays) | 23,420 | 6.5 |
+| Size cache and seek | 24,655 | 12 |
+| Resolving patches on the leader | 22,545 | 8.8 |
+| Both prefetch loops | 27,605 | 7.3 |
+| Early replies | 27,995 | 8.5 |
+| Flushing peers first | 29,120 | 9.8 |
+| Compression of level 0 | 25,872 | 9.8 |
+| Nothing | 27,625 | 7.7 |
+
+The two unchanged runs differ by 9%. Against their mean, pacing gains 25%, the resolver 17% and large batches 13%; the size cache's 7% is inside that spread.
+The prefetch loops and early replies shrank their rows of the profile, but **show no gain here**, and neither does flushing peers first at this load. Its
+evidence is only the step from a p99 of 25 ms or more at 100,000 pages/s to 8.8 ms at 90,000. All three need repeated runs near saturation, or removal.
 
 ## What stands in the way
 
@@ -147,4 +166,11 @@ The busiest loop, which leads the top seller, limits three nodes to about 100,00
 **The tail through faults** remains above 15 ms at 20,000 pages/s per node. In the run on a quiet host, the first two pauses had worst seconds of 172 and 363 ms, and the
 last three 18 to 23. Together with the [measurements of floods](node-overload.md), that points to deoptimization: the first fault takes branches that were never
 compiled, and the loop runs slowly until they are. We have no profile of those seconds. The one run with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` met a contended host and
-refused requests throughout, so it decides nothing. Compiling the fault paths during the start is untried.
+refused requests throughout, so it decides nothing. Compiling the fault paths during the start is untried. At a third of that rate, every pause stayed under 10 ms.
+
+**A p99 of 2 ms at half load** is below the median of 1.9 ms plus one pacing interval, and without pacing the loops saturate. The p99.9 of 23 ms comes from a few stalls of up to 160 ms,
+which we did not trace.
+
+**A write** costs 108 µs against a goal of 101. In the write-only mix the loops took 53 µs, readers 19, batches and lookups 15, flushes and compactions 13 and the log 7, before
+the last change above. Its median is 3 to 4 ms: up to 2 ms of group commit, a sync and three polls. In that run 7 of 20 seconds had a p99 of 10 to 20 ms, with all three
+replicas flushing to one disk.
