@@ -58,6 +58,8 @@ Five nodes of 1 GiB, on 22 cores that they shared with unrelated work (load aver
 | 4 | 20 min | 6,632,919 | All; 131 faults, at 477d4f3 | Answers right, and round 49 passed; no progress in round 59 (finding 6) |
 | 7 | 10 min | 2,251,106 | All; 73 faults, at 940082f | Every promise passed |
 | 4 | 61 min | 14,123,137 | All; 271 faults in 125 rounds, after the fix of finding 6 | Every promise passed |
+| 5 | 61 min | 16,751,522 | All; 262 faults in 124 rounds, at a676acb | Every promise passed |
+| 6 | 30 min | 7,609,286 | All; 145 faults, at d84b7a9 | Every promise passed |
 
 ## Power loss and partitions on separate machines
 

@@ -114,7 +114,7 @@ which raises their figures by about 10%.
   of 29 to 193 ms; with one, none exceeded 13. It costs about a second per GiB at the start.
 - **Thread model.** Two shared-nothing loops per replica's cores, as six nodes of 4 GiB, served 110,000 pages/s at 22,630 per CPU-second and a p99 of 24 ms. They use more of
   the cores, but each has five peers and smaller batches. One loop per node stays.
-- Without pacing, 40,000 pages/s gave 11,110 per CPU-second and a p99 of 8.4 ms. So pacing is not what prevents a p99 of 2 ms: single seconds had 1 to 18 ms.
+- Without pacing, 40,000 pages/s gave 11,110 per CPU-second and a p99 of 8.4 ms. Single seconds had 1 to 18 ms.
 - Not kept: an uncompressed level 0 cut flushes from 1.0 to 0.4 µs per page, but doubles that level's size. Netty without accessibility checks showed no gain.
 - In the write-only mix, reader threads took 0.66 of 3.8 cores for patch targets, because no page had cached them. The leader now loads the target before it logs the patch.
   We expected 11,900 writes per CPU-second instead of 9,262, and measured 8,974 to 10,380, though on a larger store.
@@ -168,7 +168,7 @@ last three 18 to 23. Together with the [measurements of floods](node-overload.md
 compiled, and the loop runs slowly until they are. We have no profile of those seconds. The one run with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` met a contended host and
 refused requests throughout, so it decides nothing. Compiling the fault paths during the start is untried. At a third of that rate, every pause stayed under 10 ms.
 
-**A p99 of 2 ms at half load** is below the median of 1.9 ms plus one pacing interval, and without pacing the loops saturate. The p99.9 of 23 ms comes from a few stalls of up to 160 ms,
+**At half load** pacing puts the median at 1.9 ms, so a p99 of 2 ms is out of reach; without it the loops are 80% busy and p99 is no better. The p99.9 of 23 ms comes from a few stalls of up to 160 ms,
 which we did not trace.
 
 **A write** costs 108 µs against a goal of 101. In the write-only mix the loops took 53 µs, readers 19, batches and lookups 15, flushes and compactions 13 and the log 7, before
