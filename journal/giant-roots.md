@@ -153,3 +153,9 @@ The p99 of each window, in ms. A window has only about 300 pages of the seller, 
 - **With random ids all pieces reach the size limit together.** At 410 s, compactions after their moves took 5.2 cores. Staggering those splits is untried.
 - **The seller's page is slow about every 70 s with stripes**, which matches the cuts and moves of their tails. We have no profile of that.
 - The stall on the [fleet](fleet.md) was not measured again.
+
+## A split refused for too few documents
+
+`GiantRootIT` failed in one of three full builds: `split` refused a root that had just received 100 documents. Reading the code gave two stale counts, and we did not
+determine which one it was. The controller's last report of the arc could predate the writes, so a root now gets its own arc before its count is judged. And a new
+piece reported zero documents as exact until the store had written the batch that starts counting it, so it now reports an estimate until then.

@@ -99,14 +99,16 @@ public final class RequestedSplit {
             ArcReport largest = Collections.max(
                     reports,
                     Comparator.comparingLong(report -> report.getUsage().documentCount()));
-            if (largest.getUsage().documentCount() < 2) {
+            // Only a report from after the root was given its own arc is certain to count the writes before the
+            // request.
+            if (!Interval.ofRootHash(position)
+                    .encloses(largest.getArc().extent().interval())) {
+                proposalConsumer.accept(SplitProposal.ofRanges(largest.getArc(), position, List.of()));
+            } else if (largest.getUsage().documentCount() < 2) {
                 throw createError(
                         "it has too few documents for " + pieceCount + " pieces; name the boundaries instead");
-            }
-            if (Interval.ofRootHash(position).encloses(largest.getArc().extent().interval())) {
-                splitter.proposeEqualPieces(largest, pieceCount - arcs.size() + 1, proposalConsumer);
             } else {
-                proposalConsumer.accept(SplitProposal.ofRanges(largest.getArc(), position, List.of()));
+                splitter.proposeEqualPieces(largest, pieceCount - arcs.size() + 1, proposalConsumer);
             }
         }
         return false;

@@ -25,7 +25,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -77,6 +79,7 @@ public final class BufferedStore {
         final List<Runnable> beforeSubmit = new ArrayList<>();
         final List<Runnable> afterWrite = new ArrayList<>();
         final Long2ObjectOpenHashMap<RootChanges> changesByRootHash = new Long2ObjectOpenHashMap<>();
+        final Set<Long> trackedArcIds = new HashSet<>();
         long byteCount;
         int delayCount;
         int operationCountAtLastDelay;
@@ -142,6 +145,9 @@ public final class BufferedStore {
 
     /** Adds an operation that bypasses the cache. Documents that it changes may be read only after a {@link #flush}. */
     public void add(StoreOperation operation, long byteCount) {
+        if (operation instanceof StoreOperation.TrackUsage tracking) {
+            openBatch.trackedArcIds.add(tracking.arcId());
+        }
         openBatch.operations.add(operation);
         openBatch.byteCount += byteCount;
         unwrittenBytes += byteCount;
@@ -200,8 +206,11 @@ public final class BufferedStore {
         return store.getUsage(arcId);
     }
 
+    /** Returns false also until the store has written the batch that starts counting the arc. */
     public boolean isUsageExact(long arcId) {
-        return store.isUsageExact(arcId);
+        return !openBatch.trackedArcIds.contains(arcId)
+                && unwrittenBatches.stream().noneMatch(batch -> batch.trackedArcIds.contains(arcId))
+                && store.isUsageExact(arcId);
     }
 
     /** Makes a following {@link #scanCache} faster, and has no other effect. */
