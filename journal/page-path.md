@@ -140,6 +140,9 @@ The two unchanged runs differ by 9%. Against their mean, pacing gains 25%, the r
 The prefetch loops and early replies shrank their rows of the profile, but **show no gain here**, and neither does flushing peers first at this load. Its
 evidence is only the step from a p99 of 25 ms or more at 100,000 pages/s to 8.8 ms at 90,000. All three need repeated runs near saturation, or removal.
 
+Five smaller changes were made from the profile and never measured alone: read quorums as bit sets (0.8% of the samples before), `Position.compareTo` by words instead of
+`Arrays.compareUnsigned` (2.7%), decoding from a `ByteBuffer` (1.8%), hash chains in `ResultRing` (1.7%), and skipping the choice of seats when all are live (0.5%).
+
 ## What stands in the way
 
 Per-thread CPU at 100,000 pages/s, in a run of 31.4 µs per page. The loop is split by a sampling profile of its busiest node in the same run.

@@ -77,7 +77,7 @@ public record Position(byte[] bytes) implements Comparable<Position> {
         return compareTo(other.bytes, 0, other.bytes.length);
     }
 
-    /** Compares with the position in a range of {@code array}. For keys this short it beats the vectorized library call. */
+    /** Compares with the position in a range of {@code array}. It compares eight bytes at a time. */
     public int compareTo(byte[] array, int start, int end) {
         int lastOffset = Math.min(bytes.length, end - start) - Long.BYTES;
         for (int offset = 0; ; offset = Math.min(offset + Long.BYTES, lastOffset)) {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public record Entry(
         long term, long key, byte[] command, @Nullable Membership membership) {
     public static final long ALL_KEYS = 0;
+    static final byte[] NO_COMMAND = {};
+
     private static final int OVERHEAD_BYTES = 64;
 
     /** Returns whether the entry can affect a read of {@code readKey}. */

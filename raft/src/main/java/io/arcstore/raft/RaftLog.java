@@ -17,7 +17,6 @@ public final class RaftLog {
     public static final long UNKNOWN_TERM = -1;
 
     private static final int INITIAL_CAPACITY = 16;
-    private static final byte[] NO_COMMAND = {};
 
     /** A ring buffer: entry {@code i} is in slot {@code i % length}. */
     private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
@@ -142,7 +141,8 @@ public final class RaftLog {
         discardedIndex = Math.max(discardedIndex, baseIndex);
         while (discardedIndex < endIndex && getByteCount(discardedIndex, endIndex) > retainedBytes) {
             Entry entry = getEntry(++discardedIndex);
-            entries[getSlot(discardedIndex)] = new Entry(entry.term(), entry.key(), NO_COMMAND, entry.membership());
+            entries[getSlot(discardedIndex)] =
+                    new Entry(entry.term(), entry.key(), Entry.NO_COMMAND, entry.membership());
         }
     }
 

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * liveness per node pair and reports changes through {@link #onPeerChanged}.
  */
 public final class Replica {
-    private static final byte[] NO_COMMAND = new byte[0];
 
     final Voter self;
     final RaftLog log;
@@ -283,7 +282,7 @@ public final class Replica {
 
     /** Appends an entry without a command: a membership change, or the first entry of a term. */
     void appendControlEntry(@Nullable Membership membership) {
-        log.append(new Entry(term, Entry.ALL_KEYS, NO_COMMAND, membership));
+        log.append(new Entry(term, Entry.ALL_KEYS, Entry.NO_COMMAND, membership));
     }
 
     /** {@code recoveredMembership} replaces the tokens of restarted voters after a recovery election. */

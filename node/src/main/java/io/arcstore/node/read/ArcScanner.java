@@ -5,6 +5,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.StoreView;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.Keyspace;
@@ -13,6 +14,7 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs scans against the applied state of one arc, from the cache if it can. */
@@ -52,18 +54,12 @@ public final class ArcScanner {
             storeReadCount--;
             callback.accept(results);
         };
+        Function<StoreView, List<ScanResult>> uncachedScan =
+                view -> ScanExecutor.runScans(view, keyspace.lane(), scans, BufferedStore.MAX_SCAN_BYTES);
         if (root == null) {
-            context.store()
-                    .readSnapshot(
-                            view -> ScanExecutor.runScans(view, keyspace.lane(), scans, BufferedStore.MAX_SCAN_BYTES),
-                            onRead);
+            context.store().readSnapshot(uncachedScan, onRead);
         } else if (isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
-            context.store()
-                    .readRoots(
-                            keyspace.lane(),
-                            new long[] {root.getRootHash()},
-                            view -> ScanExecutor.runScans(view, keyspace.lane(), scans, BufferedStore.MAX_SCAN_BYTES),
-                            onRead);
+            context.store().readRoots(keyspace.lane(), new long[] {root.getRootHash()}, uncachedScan, onRead);
         } else {
             context.counters().increment(Counter.CACHE_MISSES);
             context.store().scanRoot(keyspace, root.getRootHash(), scans, onRead);

@@ -16,10 +16,9 @@ import org.jspecify.annotations.Nullable;
  * created. Subclasses say what happens then.
  *
  * <p>An established leader needs the entries for the root that it has committed at that moment, and a quorum whose terms
- * are not higher afterwards. Any
- * other voter needs the highest index that affects the root in the logs of a quorum, since every committed entry is in
- * one of them. It counts that quorum by its applied membership: a later membership is itself an affecting entry, after
- * which the barrier starts again.
+ * are not higher afterwards. Any other voter needs the highest index that affects the root in the logs of a quorum,
+ * since every committed entry is in one of them. It counts that quorum by its applied membership: a later membership
+ * is itself an affecting entry, after which the barrier starts again.
  */
 public abstract class ReadBarrier {
     final ArcReplica replica;

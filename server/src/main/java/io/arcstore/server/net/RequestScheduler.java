@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Bounds the reads that a node works on at once, so that an overload cannot make started reads time out and waste their work.
  * The others wait in one queue for each connection, and the queues are served round-robin. Writes wait in the same order but
- * use no slot, so both kinds are refused in equal proportion.
+ * use no slot.
  *
  * <p>The backlog of a stall drains, and is served late. A queue that does not become empty indicates an overload, and gets
  * a shorter wait limit.
