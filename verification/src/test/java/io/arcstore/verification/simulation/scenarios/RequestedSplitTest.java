@@ -1,0 +1,45 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Interval;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.Split;
+import io.arcstore.model.Topology;
+import io.arcstore.node.split.ArcReport;
+import io.arcstore.node.split.RequestedSplit;
+import io.arcstore.node.split.RootSplitter;
+import io.arcstore.node.split.SplitProposal;
+import io.arcstore.protocol.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class RequestedSplitTest extends Scenario {
+    @Test
+    void reportFromBeforeTheWritesDoesNotRefuseAnEqualSplit() {
+        ReplicaStatus staleStatus = Objects.requireNonNull(
+                Objects.requireNonNull(inspector.findReplica("n1", ARC_ID)).findStatus());
+        assertThat(staleStatus.usage().documentCount()).isZero();
+        client.put(BILLING, NEW_VALUE).awaitValue();
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        Topology topology = cluster.getTopology();
+        List<SplitProposal> proposals = new ArrayList<>();
+        RootSplitter splitter =
+                new RootSplitter(getLoop("n6"), (_, request, _, _) -> fail("unexpected " + request), proposals::add);
+
+        boolean isComplete = new RequestedSplit(topology, ROOT, proposals::add)
+                .advanceToPieces(2, _ -> Optional.of(new ArcReport(staleStatus, 0)), splitter);
+
+        Interval root = Interval.ofRootHash(PositionCodec.encode(
+                Coordinate.parse(ROOT), topology.getSettings().rootDepths()));
+        assertThat(isComplete).isFalse();
+        assertThat(proposals)
+                .map(proposal -> proposal.factory().apply(7L, 8L))
+                .containsExactly(new Split.RangeSplit(7, 8, List.of(root.start(), root.end())));
+    }
+}
