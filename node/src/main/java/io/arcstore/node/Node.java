@@ -113,7 +113,7 @@ public final class Node implements NodeEndpoint {
                 ports.random(),
                 counters,
                 store,
-                new SharedLog(ports.log(), scheduler, flushTask),
+                new SharedLog(ports.log(), scheduler, flushTask, options),
                 topology,
                 outbox,
                 peers,

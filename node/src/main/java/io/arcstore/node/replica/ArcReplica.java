@@ -231,9 +231,9 @@ public final class ArcReplica {
                                 .getByteCount(
                                         machine.getAppliedIndex(), raft.getLog().getCommitIndex())
                         > MAX_UNAPPLIED_BYTES;
-        if (!(isBacklogged
-                && message instanceof RaftMessage.Append append
-                && !append.entries().isEmpty())) {
+        boolean hasEntries = message instanceof RaftMessage.Append append
+                && !append.entries().isEmpty();
+        if (!hasEntries || !(isBacklogged || context.log().isBackedUp())) {
             raft.step(senderId, message);
             markDirty();
         }

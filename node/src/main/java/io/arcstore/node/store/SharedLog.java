@@ -1,5 +1,7 @@
 package io.arcstore.node.store;
 
+import io.arcstore.model.Limits;
+import io.arcstore.node.NodeOptions;
 import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.port.LogStore;
 import io.arcstore.protocol.Scheduler;
@@ -24,14 +26,20 @@ public final class SharedLog {
     /** An append that takes longer than this marks the disk as stalled, which moves the leaderships away. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Two of the largest writes, so that one of them causes no refusal. */
+    private static final long MIN_UNSYNCED_LIMIT_BYTES = 2L * Limits.MAX_BATCH_BYTES;
+
     private static final Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
 
     private final LogStore logStore;
     private final Scheduler scheduler;
     private final DeferredTask flushTask;
+    private final long maxUnsyncedBytes;
     private final Deque<Long> appendStartNanos = new ArrayDeque<>();
     private List<byte[]> records = new ArrayList<>();
     private List<Runnable> callbacks = new ArrayList<>();
+    private long appendedBytes;
+    private long syncedBytes;
     private long bytesSinceCheckpoint;
     private int pendingCheckpointSteps;
 
@@ -39,10 +47,11 @@ public final class SharedLog {
     public record LogRecord(long arcId, LogSlice slice) {}
 
     /** {@code flushTask} must call {@link #flush}. */
-    public SharedLog(LogStore logStore, Scheduler scheduler, DeferredTask flushTask) {
+    public SharedLog(LogStore logStore, Scheduler scheduler, DeferredTask flushTask, NodeOptions options) {
         this.logStore = logStore;
         this.scheduler = scheduler;
         this.flushTask = flushTask;
+        this.maxUnsyncedBytes = Math.max(MIN_UNSYNCED_LIMIT_BYTES, options.retainedLogBytes() / 2);
     }
 
     /**
@@ -65,6 +74,7 @@ public final class SharedLog {
     public void append(long arcId, LogSlice slice, Runnable onDurable) {
         byte[] record = CODEC.encode(new LogRecord(arcId, slice));
         bytesSinceCheckpoint += record.length;
+        appendedBytes += record.length;
         records.add(record);
         callbacks.add(onDurable);
         flushTask.request();
@@ -75,13 +85,23 @@ public final class SharedLog {
             return;
         }
         List<Runnable> submittedCallbacks = callbacks;
+        long submittedBytes = appendedBytes;
         appendStartNanos.addLast(scheduler.getNanos());
         logStore.append(records, () -> {
             appendStartNanos.removeFirst();
+            syncedBytes = submittedBytes;
             submittedCallbacks.forEach(Runnable::run);
         });
         records = new ArrayList<>();
         callbacks = new ArrayList<>();
+    }
+
+    /**
+     * Returns whether the records that wait in memory for a sync exceed their limit. A leader then refuses writes and a
+     * follower drops appends. Nothing else bounds them, because the other replicas commit without this node.
+     */
+    public boolean isBackedUp() {
+        return appendedBytes - syncedBytes > maxUnsyncedBytes;
     }
 
     public boolean isStalled() {

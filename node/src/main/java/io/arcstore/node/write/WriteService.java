@@ -68,7 +68,7 @@ public final class WriteService {
             responder.accept(refusals.createNotOwner(write.arcId(), write.root(), "does not lead"));
             return;
         }
-        if (replica.isOverloaded()) {
+        if (replica.isOverloaded() || context.log().isBackedUp()) {
             responder.accept(refusals.createOverloaded(write.arcId()));
             return;
         }

@@ -49,6 +49,13 @@ public final class SimulatedLogStore implements LogStore {
         return disk.isFull();
     }
 
+    public long getUnsyncedBytes() {
+        return records.stream()
+                .skip(durableCount)
+                .mapToLong(record -> record.length)
+                .sum();
+    }
+
     List<byte[]> drawSurvivingRecords() {
         int endIndex = disk.drawSurvivingCount(durableCount, records.size());
         int startIndex = Math.min(endIndex, disk.random.drawBoundaryBiased(0, deletableCount));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Node n2 follows arc 1 and leads arc 2, so both share its document store. */
@@ -38,17 +37,5 @@ class ApplyBacklogTest extends Scenario {
         assertThat(busyReplica.isApplied())
                 .as("the backlog ended before the write")
                 .isFalse();
-    }
-
-    private String addRootInArc(long arcId) {
-        String root = IntStream.iterate(1, userId -> userId + 1)
-                .mapToObj(userId -> "users/" + userId)
-                .filter(candidate -> inspector.getArc(candidate).id() == arcId)
-                .findFirst()
-                .orElseThrow();
-        if (!roots.contains(root)) {
-            roots.add(root);
-        }
-        return root;
     }
 }

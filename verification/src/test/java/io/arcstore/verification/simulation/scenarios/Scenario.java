@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,6 +152,18 @@ abstract class Scenario {
         unreachableIds.removeAll(List.of(nodeIds));
         partitionHosts(List.of(created.getId()), unreachableIds);
         return created;
+    }
+
+    final String addRootInArc(long arcId) {
+        String root = IntStream.iterate(1, userId -> userId + 1)
+                .mapToObj(userId -> "users/" + userId)
+                .filter(candidate -> inspector.getArc(candidate).id() == arcId)
+                .findFirst()
+                .orElseThrow();
+        if (!roots.contains(root)) {
+            roots.add(root);
+        }
+        return root;
     }
 
     final void restartNodes(List<String> nodeIds, Runnable whileStopped) {
