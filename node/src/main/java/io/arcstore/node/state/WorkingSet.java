@@ -55,16 +55,19 @@ public final class WorkingSet {
         }
     }
 
+    static boolean readsDocument(Mutation mutation) {
+        return mutation.kind() == Mutation.Kind.PATCH || mutation.expectedVersion() != Mutation.ANY_VERSION;
+    }
+
     /** Adds what those of {@code mutations} that lie in {@code extent} depend on. */
     void require(List<Mutation> mutations, Extent extent) {
         Set<Position> putPositions = mutations.size() > 1 ? new HashSet<>() : Collections.emptySet();
         for (Mutation mutation : mutations) {
-            boolean isPatch = mutation.kind() == Mutation.Kind.PATCH;
-            if ((isPatch || mutation.expectedVersion() != Mutation.ANY_VERSION)
+            if (readsDocument(mutation)
                     && !putPositions.contains(mutation.position())
                     && extent.contains(mutation.position())) {
                 documents.put(mutation.position(), ABSENT);
-                if (isPatch) {
+                if (mutation.kind() == Mutation.Kind.PATCH) {
                     patchedPositions.add(mutation.position());
                 }
             }

@@ -30,6 +30,9 @@ public final class WriteResolver {
 
     /** Returns the scans that bring the documents into the cache, or none if the write is unlikely to be resolved. */
     public static List<Scan> createDependencyScans(Request.Write write, Extent extent) {
+        if (!readsDocuments(write)) {
+            return List.of();
+        }
         WorkingSet workingSet = new WorkingSet();
         workingSet.require(write.mutations(), extent);
         Set<Position> positions = workingSet.getPositions();
@@ -41,6 +44,9 @@ public final class WriteResolver {
     /** Returns a write that, as the next entry of {@code log}, has the same outcome and effects as {@code write}, or null. */
     public static Request.@Nullable Write resolveWrite(
             Request.Write write, ArcStateMachine machine, RaftLog log, BufferedStore store) {
+        if (!readsDocuments(write)) {
+            return null;
+        }
         Extent extent = machine.getArc().extent();
         WorkingSet workingSet = new WorkingSet();
         workingSet.require(write.mutations(), extent);
@@ -69,6 +75,15 @@ public final class WriteResolver {
                 false,
                 write.root(),
                 effects);
+    }
+
+    private static boolean readsDocuments(Request.Write write) {
+        for (int index = 0; index < write.mutations().size(); index++) {
+            if (WorkingSet.readsDocument(write.mutations().get(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns no effects for a write that fails, or whose patches are too large for the event loop. */
