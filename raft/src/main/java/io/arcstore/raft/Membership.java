@@ -41,7 +41,7 @@ public record Membership(long epoch, List<Voter> voters, List<Voter> outgoing) {
 
     /** Returns whether the occupied seats that satisfy {@code predicate} are a majority of each set. */
     public boolean hasQuorum(Predicate<Voter> predicate) {
-        return hasMajority(voters, predicate) && (outgoing.isEmpty() || hasMajority(outgoing, predicate));
+        return isQuorum(selectOccupiedSeats(predicate));
     }
 
     /** Returns the number of seats in both sets. */
@@ -55,15 +55,14 @@ public record Membership(long epoch, List<Voter> voters, List<Voter> outgoing) {
     }
 
     /** Returns whether {@code seatBits}, a bit set of the indexes of occupied seats, has a majority of each set. */
-    public boolean hasQuorum(int seatBits) {
-        int voterCount = voters.size();
-        return Integer.bitCount(seatBits & ((1 << voterCount) - 1)) > voterCount / 2
-                && (outgoing.isEmpty() || Integer.bitCount(seatBits >>> voterCount) > outgoing.size() / 2);
+    public boolean isQuorum(int seatBits) {
+        return isMajority(voters, seatBits) && (outgoing.isEmpty() || isMajority(outgoing, seatBits >>> voters.size()));
     }
 
     /** Returns whether, in each set, every possible majority includes a seat that satisfies {@code predicate}. */
     boolean intersectsEveryQuorum(Predicate<Voter> predicate) {
-        return !hasMajority(voters, predicate.negate()) && !hasMajority(outgoing, predicate.negate());
+        int otherSeatBits = selectOccupiedSeats(predicate.negate());
+        return !isMajority(voters, otherSeatBits) && !isMajority(outgoing, otherSeatBits >>> voters.size());
     }
 
     /** Returns the highest index that a quorum has reached, given the index of each seat. */
@@ -79,14 +78,20 @@ public record Membership(long epoch, List<Voter> voters, List<Voter> outgoing) {
                 outgoing.stream().map(mapper).toList());
     }
 
-    private static boolean hasMajority(List<Voter> seats, Predicate<Voter> predicate) {
-        int count = 0;
-        for (Voter seat : seats) {
+    private int selectOccupiedSeats(Predicate<Voter> predicate) {
+        int seatBits = 0;
+        for (int index = 0; index < getSeatCount(); index++) {
+            Voter seat = getSeat(index);
             if (!seat.isVacant() && predicate.test(seat)) {
-                count++;
+                seatBits |= 1 << index;
             }
         }
-        return count > seats.size() / 2;
+        return seatBits;
+    }
+
+    /** Bit {@code i} of {@code seatBits} stands for element {@code i} of {@code seats}; higher bits are ignored. */
+    private static boolean isMajority(List<Voter> seats, int seatBits) {
+        return Integer.bitCount(seatBits & ((1 << seats.size()) - 1)) > seats.size() / 2;
     }
 
     private static long getMajorityIndex(List<Voter> seats, ToLongFunction<Voter> indexOfVoter) {

@@ -211,7 +211,7 @@ public final class ReadConfirmer {
             int seats = witness.isVacant() || !witness.nodeId().equals(witnessId)
                     ? 0
                     : findSeats(barrier, witnessId, witness.token());
-            if (seats != 0 && membership.hasQuorum(barrier.confirmedSeats | seats)) {
+            if (seats != 0 && membership.isQuorum(barrier.confirmedSeats | seats)) {
                 context.counters().increment(Counter.TENTATIVE_READS);
                 barrier.clientWitness = witness;
                 barrier.confirmedSeats |= seats;
@@ -230,12 +230,12 @@ public final class ReadConfirmer {
     /** Ends the probing if a quorum has confirmed; else probes as many more witnesses as a quorum needs. */
     private void advance(ReadBarrier barrier) {
         Membership membership = Objects.requireNonNull(barrier.membership);
-        if (membership.hasQuorum(barrier.confirmedSeats)) {
+        if (membership.isQuorum(barrier.confirmedSeats)) {
             endAttempt(barrier);
             awaitEntries(barrier);
             return;
         }
-        while (!membership.hasQuorum(barrier.confirmedSeats | barrier.pendingSeats)) {
+        while (!membership.isQuorum(barrier.confirmedSeats | barrier.pendingSeats)) {
             if (!probeBestWitness(barrier, membership)) {
                 endAttempt(barrier);
                 barrier.replica.await(() -> false, context.getNanos() + SWEEP_NANOS, () -> startAttempt(barrier));

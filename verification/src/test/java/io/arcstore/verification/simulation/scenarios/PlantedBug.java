@@ -50,7 +50,7 @@ enum PlantedBug implements Runnable {
                         (code, _) -> code.invokeinterface(
                                         Runnable.class.describeConstable().orElseThrow(), "run", ConstantDescs.MTD_void)
                                 .pop()));
-            case SKIP_READ_PROBE -> List.of(replaceCalls("node.read.ReadConfirmer", "hasQuorum", 1));
+            case SKIP_READ_PROBE -> List.of(replaceCalls("node.read.ReadConfirmer", "isQuorum", 1));
             case IGNORE_WITNESS_TERM -> List.of(replaceCalls("node.read.ReadConfirmer", "term", 0L));
             case IGNORE_PROBED_TERM -> List.of(replaceCalls("routing.WitnessCall", "term", 0L));
             case IGNORE_PROBED_TOKEN ->
