@@ -77,6 +77,7 @@ public final class Node implements NodeEndpoint {
     private final LeadershipAudit audit;
     private final ReadLatencyMonitor readLatency;
     private final LogRetention logRetention;
+    private final ResultEviction resultEviction;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final ReadConfirmer confirmer;
@@ -123,6 +124,7 @@ public final class Node implements NodeEndpoint {
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
         snapshotSender = new SnapshotSender(context, replicas, readLatency);
         logRetention = new LogRetention(replicas, snapshotSender, options.retainedLogBytes());
+        resultEviction = new ResultEviction(context, replicas);
         snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
         confirmer = new ReadConfirmer(context);
         ArcScanner scanner = new ArcScanner(context);
@@ -287,7 +289,6 @@ public final class Node implements NodeEndpoint {
     private void startRunning() {
         isRunning = true;
         controller.start();
-        new ResultEviction(context, replicas).start();
         activity.start();
     }
 
@@ -296,6 +297,7 @@ public final class Node implements NodeEndpoint {
         sendHeartbeats();
         replicas.runMaintenance();
         logRetention.trimLogs();
+        resultEviction.runMaintenance();
         snapshotSender.closeIdleTransfers();
         snapshotReceiver.runTimeouts();
         controller.runMaintenance();

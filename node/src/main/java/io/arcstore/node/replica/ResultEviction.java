@@ -21,17 +21,19 @@ public final class ResultEviction {
 
     private final NodeContext context;
     private final ReplicaSet replicas;
+    private long lastRunNanos;
 
     public ResultEviction(NodeContext context, ReplicaSet replicas) {
         this.context = context;
         this.replicas = replicas;
+        this.lastRunNanos = context.getNanos();
     }
 
-    public void start() {
-        context.scheduler().schedule(INTERVAL_NANOS, () -> {
+    public void runMaintenance() {
+        if (context.getNanos() - lastRunNanos >= INTERVAL_NANOS) {
+            lastRunNanos = context.getNanos();
             proposeEvictions();
-            start();
-        });
+        }
     }
 
     private void proposeEvictions() {
