@@ -49,6 +49,8 @@ import io.arcstore.protocol.PeerMessage.ReadProbe;
 import io.arcstore.protocol.PeerMessage.ReadProbeReply;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
+import io.arcstore.protocol.PeerMessage.StatusBatch;
+import io.arcstore.protocol.PeerMessage.StatusQuery;
 import io.arcstore.protocol.PeerMessage.TopologyQuery;
 import io.arcstore.protocol.PeerMessage.TopologyUpdate;
 import io.arcstore.protocol.PieceRequest;
@@ -154,7 +156,9 @@ public final class Node implements NodeEndpoint {
 
     @Override
     public void onRequest(Request request, Consumer<Response> responder) {
-        if (!(request instanceof Request.GetNodeStatus || request instanceof Request.GetTopology)) {
+        if (!(request instanceof Request.GetNodeStatus
+                || request instanceof Request.GetTopology
+                || request instanceof Request.RelayReports)) {
             activity.recordActivity();
         }
         switch (request) {
@@ -181,6 +185,8 @@ public final class Node implements NodeEndpoint {
             }
             case PieceRequest ignored ->
                 responder.accept(Response.Refusal.of(ErrorCode.FORBIDDEN, "only nodes may call the pieces of a root"));
+            case Request.RelayReports relay ->
+                responder.accept(controller.getReportRelay().acceptReports(relay.reports()));
             case SurveyRequest survey -> surveyor.onRequest(survey, responder);
             case ControllerRequest controllerRequest -> controller.onRequest(controllerRequest, responder);
         }
@@ -281,6 +287,8 @@ public final class Node implements NodeEndpoint {
             case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
             case TopologyQuery query -> topologyService.onQuery(peerId, query);
             case TopologyUpdate update -> topologyService.onUpdate(update.delta());
+            case StatusQuery query -> controller.getStatusRelay().onQuery(peerId, query);
+            case StatusBatch batch -> controller.getStatusRelay().onBatch(batch);
             case Call call -> context.calls().onCall(peerId, call);
             case CallReply reply -> context.calls().onReply(reply);
         }

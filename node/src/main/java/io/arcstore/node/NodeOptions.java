@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
  * @param checkpointBytes how many bytes are logged between two truncations of the shared log
  * @param maxRecordedResults how many write results an arc keeps for retries; equal on all nodes
  * @param demotionNanos how long a voter is unreachable before its seat is vacated, and a node inactive before it is idle
+ * @param treeFanOut the children of a node in the tree of members; equal on all nodes. 6 reaches 1,000 in four hops.
  */
 public record NodeOptions(
         long cacheBytes,
@@ -17,7 +18,10 @@ public record NodeOptions(
         long checkpointBytes,
         int snapshotChunkBytes,
         int maxRecordedResults,
-        long demotionNanos) {
+        long demotionNanos,
+        int treeFanOut) {
+    public static final int DEFAULT_TREE_FAN_OUT = 6;
+
     /** Returns the production values for a process with {@code heapBytes} of heap. */
     public static NodeOptions createDefault(long heapBytes) {
         return new NodeOptions(
@@ -26,6 +30,7 @@ public record NodeOptions(
                 Math.min(heapBytes / 4, 256 << 20),
                 512 << 10,
                 32_768,
-                TimeUnit.SECONDS.toNanos(10));
+                TimeUnit.SECONDS.toNanos(10),
+                DEFAULT_TREE_FAN_OUT);
     }
 }

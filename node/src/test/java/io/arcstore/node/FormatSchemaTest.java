@@ -3,6 +3,7 @@ package io.arcstore.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.controller.NodeReport;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.store.SharedLog;
@@ -12,6 +13,7 @@ import io.arcstore.protocol.wire.Hello;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,13 +37,27 @@ class FormatSchemaTest {
     void framesKeepTheSchemaOfTheirVersion() throws IOException {
         assertSchema(
                 "wire-" + Frames.VERSION + ".txt",
-                Stream.of(Codec.of(Hello.class), Frames.HELLO_REPLY, Frames.REQUEST, Frames.RESPONSE, Frames.PEER));
+                Stream.of(
+                        Codec.of(Hello.class),
+                        Frames.HELLO_REPLY,
+                        Frames.REQUEST,
+                        Frames.RESPONSE,
+                        Frames.PEER,
+                        Codec.of(NodeReport.class)));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"stored", "wire"})
     void version2OnlyAddsTypesToVersion1(String format) throws IOException {
         assertThat(readAlternatives(format + "-2.txt")).containsAll(readAlternatives(format + "-1.txt"));
+    }
+
+    @Test
+    void wireVersion3RemovesOnlyTheReportThatNoClientSends() throws IOException {
+        List<String> removed = new ArrayList<>(readAlternatives("wire-2.txt"));
+        removed.removeAll(readAlternatives("wire-3.txt"));
+
+        assertThat(removed).hasSize(2).allMatch(definition -> definition.contains("Report"));
     }
 
     /** Returns one element for each record, and one for each subtype or constant of a type. */

@@ -16,15 +16,8 @@ public sealed interface ControllerRequest extends Request {
     /** Asks for a {@link Response.TopologyResult} that includes every epoch committed before this request. */
     record ConfirmTopology(long baseEpoch) implements ControllerRequest {}
 
-    /**
-     * The periodic report of a node, which is also its sign of life. The answer is {@link Response.Done}, or for a
-     * removed node a {@link Response.TopologyResult} that says so.
-     *
-     * @param replicaCount how many replicas the node holds, led or not
-     * @param ledArcs the replicas that lead their arcs
-     */
-    record Report(String nodeId, long epoch, long backlogRecords, int replicaCount, List<ReplicaStatus> ledArcs)
-            implements ControllerRequest {}
+    /** Delivers the reports of a node and of those that it relays for. The answer is {@link Response.Done}. */
+    record SubmitReports(List<EncodedReport> reports) implements ControllerRequest {}
 
     /**
      * Changes the members and answers {@link ControllerResponse.Committed} while data has still to move. A dry run

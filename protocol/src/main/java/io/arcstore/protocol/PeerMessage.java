@@ -70,6 +70,16 @@ public sealed interface PeerMessage {
     /** Committed changes of the topology. */
     record TopologyUpdate(TopologyDelta delta) implements PeerMessage {}
 
+    /**
+     * Asks a node and its descendants in the tree of members for their statuses. {@code pollId} is random.
+     *
+     * @param expectedEpoch a node below this epoch answers a second time when it has reached it
+     */
+    record StatusQuery(long pollId, long expectedEpoch) implements PeerMessage {}
+
+    /** Some of the answers to a {@link StatusQuery}. */
+    record StatusBatch(long pollId, List<EncodedStatus> statuses) implements PeerMessage {}
+
     /** A request that one node makes of another. */
     record Call(long callId, Request request) implements PeerMessage {}
 

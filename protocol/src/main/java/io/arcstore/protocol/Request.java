@@ -17,6 +17,7 @@ public sealed interface Request
                 Request.GetNodeStatus,
                 Request.Initialize,
                 Request.DeclareNodesLost,
+                Request.RelayReports,
                 SurveyRequest,
                 ControllerRequest,
                 Request.DescribeNode,
@@ -73,6 +74,9 @@ public sealed interface Request
 
     /** Asks a node for its own {@link Response.NodeStatus}. */
     record GetNodeStatus() implements Request {}
+
+    /** Asks a node to pass reports on towards the controller. {@link Response.Done} means only that it has queued them. */
+    record RelayReports(List<EncodedReport> reports) implements Request {}
 
     /** Creates the cluster on a node that belongs to none. Repeating it with the same cluster id has no effect. */
     record Initialize(TopologyDelta topology) implements Request {}

@@ -135,7 +135,8 @@ class SecurityIT {
                         ErrorCode.FORBIDDEN,
                         request -> request instanceof PieceRequest
                                 || request instanceof SurveyRequest
-                                || request instanceof ControllerRequest.Report
+                                || request instanceof ControllerRequest.SubmitReports
+                                || request instanceof Request.RelayReports
                                 || request instanceof Request.GetNodeStatus))
                 .containsExactly("GetNodeStatus");
     }

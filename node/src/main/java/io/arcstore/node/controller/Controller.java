@@ -25,10 +25,12 @@ public final class Controller {
     private static final long AWAITED_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final ControllerHost host;
+    private final StatusRelay statusRelay;
     private @Nullable ControllerSession session;
 
-    public Controller(ControllerHost host) {
+    public Controller(ControllerHost host, StatusRelay statusRelay) {
         this.host = host;
+        this.statusRelay = statusRelay;
     }
 
     /** Starts a session if this node has become the leader. Only a session has a timer. */
@@ -63,7 +65,7 @@ public final class Controller {
             session = null;
         }
         if (session == null && host.getControllerTerm() != 0) {
-            session = new ControllerSession(host);
+            session = new ControllerSession(host, statusRelay);
             scheduleTick(session, TICK_NANOS);
         }
         return session;

@@ -3,6 +3,7 @@ package io.arcstore.node.controller;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
@@ -10,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** What the controller, and the reporter on every node, need from their node. Callbacks run on its event loop. */
+/** What the controller, and the reporter and the relays on every node, need from their node. Callbacks run on its event loop. */
 public interface ControllerHost {
     String getNodeId();
 
@@ -20,6 +21,9 @@ public interface ControllerHost {
 
     /** Returns the newest topology that this node has adopted. */
     Topology getTopology();
+
+    /** Returns the tree over the members of {@link #getTopology}. */
+    MemberTree getTree();
 
     /** Returns the current status of this node. It costs time in proportion to its replicas. */
     Response.NodeStatus getNodeStatus();
@@ -35,6 +39,9 @@ public interface ControllerHost {
      * latest. On true, this node has adopted it and has started to spread it. On false it may or may not commit later.
      */
     void commit(TopologyDelta delta, Consumer<Boolean> onComplete);
+
+    /** Sends a message to another node, without any delivery guarantee. */
+    void sendMessage(String nodeId, PeerMessage message);
 
     /** Calls a node, possibly this one. The callback runs exactly once: with OUTCOME_UNKNOWN after the timeout. */
     void call(String nodeId, Request request, long timeoutNanos, Consumer<Response> callback);

@@ -1,7 +1,5 @@
 package io.arcstore.node.controller;
 
-import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Response;
@@ -27,11 +25,11 @@ final class ControllerSession {
     private long lastTickNanos;
     private long lastFenceCheckNanos;
 
-    ControllerSession(ControllerHost host) {
+    ControllerSession(ControllerHost host, StatusRelay statusRelay) {
         this.host = host;
         writer = new TopologyWriter(host, host.getControllerTerm());
         reports = new ReportTable(host);
-        drainProtocol = new DrainProtocol(host, writer, reports);
+        drainProtocol = new DrainProtocol(host, writer, reports, statusRelay);
         rebalancer = new Rebalancer(host, reports);
         splitOrders = new SplitOrders(host, reports);
         previews = new PlanPreviews(host, writer, reports);
@@ -54,7 +52,7 @@ final class ControllerSession {
 
     void onRequest(ControllerRequest request, Consumer<Response> responder) {
         switch (request) {
-            case ControllerRequest.Report report -> responder.accept(acceptReport(report));
+            case ControllerRequest.SubmitReports batch -> responder.accept(acceptReports(batch));
             case ControllerRequest.CreateToken create ->
                 commitEdit(draft -> TokenEdits.createToken(draft, create.token()), responder);
             case ControllerRequest.RevokeToken revoke ->
@@ -113,14 +111,10 @@ final class ControllerSession {
         writer.submit(edit, epoch -> responder.accept(new ControllerResponse.Committed(epoch)), responder::accept);
     }
 
-    private Response acceptReport(ControllerRequest.Report report) {
-        Topology topology = host.getTopology();
-        if (topology.findMember(report.nodeId()) != null) {
-            reports.addReport(report);
-            return new Response.Done();
-        }
-        return topology.getCluster().removedNodeIds().contains(report.nodeId())
-                ? new Response.TopologyResult(topology.getDeltaSince(report.epoch()))
-                : Response.Refusal.of(ErrorCode.FORBIDDEN, "unknown node " + report.nodeId());
+    private Response acceptReports(ControllerRequest.SubmitReports batch) {
+        batch.reports().stream()
+                .filter(report -> host.getTopology().findMember(report.nodeId()) != null)
+                .forEach(reports::addReport);
+        return new Response.Done();
     }
 }

@@ -43,15 +43,17 @@ final class DrainProtocol {
     private final ControllerHost host;
     private final TopologyWriter writer;
     private final ReportTable reports;
+    private final StatusRelay statusRelay;
     private final List<Waiter> waiters = new ArrayList<>();
 
     /** The last change of the cluster state for which every fence is ordered. Moves and splits keep it so. */
     private long orderedClusterEpoch;
 
-    DrainProtocol(ControllerHost host, TopologyWriter writer, ReportTable reports) {
+    DrainProtocol(ControllerHost host, TopologyWriter writer, ReportTable reports, StatusRelay statusRelay) {
         this.host = host;
         this.writer = writer;
         this.reports = reports;
+        this.statusRelay = statusRelay;
     }
 
     void drain(ControllerRequest.Drain request, Consumer<Response> responder) {
@@ -158,8 +160,12 @@ final class DrainProtocol {
                         host,
                         topology,
                         expectedEpoch,
-                        statuses -> host.compute(() -> evaluation.apply(statuses), callback))
-                .start();
+                        statuses -> host.compute(
+                                () -> evaluation.apply(statuses.stream()
+                                        .map(StatusRelay::decodeStatus)
+                                        .toList()),
+                                callback))
+                .start(statusRelay);
     }
 
     private List<Blocker> findBlockers(Topology topology, Collection<Response.NodeStatus> statuses) {

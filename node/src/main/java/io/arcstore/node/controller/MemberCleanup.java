@@ -3,7 +3,6 @@ package io.arcstore.node.controller;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
-import io.arcstore.protocol.ControllerRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +67,7 @@ final class MemberCleanup {
     }
 
     private boolean owesNoCleanup(String nodeId) {
-        ControllerRequest.Report report = reports.findReport(nodeId);
+        NodeReport report = reports.findReport(nodeId);
         return reports.isDown(nodeId, 0)
                 || (report != null && report.replicaCount() == 0 && report.backlogRecords() == 0);
     }

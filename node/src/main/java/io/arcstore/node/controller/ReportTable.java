@@ -3,8 +3,9 @@ package io.arcstore.node.controller;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
-import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.EncodedReport;
 import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.protocol.wire.Codec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * is durable, and the next leader learns it again within one report interval.
  */
 final class ReportTable {
-    /** A node or an arc that misses this many periodic reports counts as silent. */
-    private static final int MAX_MISSED_REPORTS = 4;
+
     /** Rates are measured over at least this long, since reports of changes can follow each other closely. */
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -35,9 +35,10 @@ final class ReportTable {
         this.host = host;
     }
 
-    void addReport(ControllerRequest.Report report) {
+    void addReport(EncodedReport encoded) {
         long nowNanos = getNanos();
-        nodes.put(report.nodeId(), new NodeEntry(nowNanos, report));
+        NodeReport report = Codec.of(NodeReport.class).decode(encoded.body());
+        nodes.put(encoded.nodeId(), new NodeEntry(nowNanos, report));
         for (ReplicaStatus replica : report.ledArcs()) {
             long arcId = replica.arc().id();
             // A piece can report before its parent has reported the split. It reports again.
@@ -52,7 +53,7 @@ final class ReportTable {
                         (old, added) -> added.arc().revision() > old.arc().revision() ? added : old);
             }
             if (!replica.liveVoters().isEmpty()) {
-                arcs.put(arcId, createArcEntry(arcs.get(arcId), replica, nowNanos));
+                arcs.put(arcId, createArcEntry(arcs.get(arcId), replica, nowNanos, encoded.ageNanos()));
             }
         }
     }
@@ -104,7 +105,8 @@ final class ReportTable {
     }
 
     /** Returns the last report of a member, however old. */
-    ControllerRequest.@Nullable Report findReport(String nodeId) {
+    @Nullable
+    NodeReport findReport(String nodeId) {
         return getNodeEntry(nodeId).report();
     }
 
@@ -121,7 +123,7 @@ final class ReportTable {
 
     /** Returns whether a member has been silent for {@code minSilenceNanos} and for several report intervals. */
     boolean isDown(String nodeId, long minSilenceNanos) {
-        return getSilenceNanos(nodeId) > Math.max(minSilenceNanos, getMaxReportAgeNanos());
+        return getSilenceNanos(nodeId) > Math.max(minSilenceNanos, StatusReporter.getMaxReportAgeNanos(host));
     }
 
     /** Returns whether every member has either reported or been down for {@code minSilenceNanos}. */
@@ -148,19 +150,16 @@ final class ReportTable {
     }
 
     private boolean isRecent(long nanos) {
-        return getNanos() - nanos <= getMaxReportAgeNanos();
-    }
-
-    private long getMaxReportAgeNanos() {
-        return MAX_MISSED_REPORTS * StatusReporter.getIntervalNanos(host.getTopology());
+        return getNanos() - nanos <= StatusReporter.getMaxReportAgeNanos(host);
     }
 
     private long getNanos() {
         return host.getScheduler().getNanos();
     }
 
-    private static ArcEntry createArcEntry(@Nullable ArcEntry previous, ReplicaStatus status, long nowNanos) {
-        CounterSample sample = new CounterSample(nowNanos, status.readCount(), status.writeCount());
+    private static ArcEntry createArcEntry(
+            @Nullable ArcEntry previous, ReplicaStatus status, long nowNanos, long ageNanos) {
+        CounterSample sample = new CounterSample(nowNanos - ageNanos, status.readCount(), status.writeCount());
         if (previous == null
                 || previous.status().arc().splitEpoch() != status.arc().splitEpoch()) {
             return new ArcEntry(status, nowNanos, sample, 0, 0);
@@ -171,7 +170,7 @@ final class ReportTable {
                 String.valueOf(status.leader()).equals(previous.status().leader())
                         && sample.readCount() >= start.readCount()
                         && sample.writeCount() >= start.writeCount();
-        long elapsedNanos = nowNanos - start.nanos();
+        long elapsedNanos = sample.nanos() - start.nanos();
         if (!isSameInstance || elapsedNanos < RATE_WINDOW_NANOS) {
             return new ArcEntry(
                     status,
@@ -199,5 +198,5 @@ final class ReportTable {
 
     record CounterSample(long nanos, long readCount, long writeCount) {}
 
-    private record NodeEntry(long heardNanos, ControllerRequest.@Nullable Report report) {}
+    private record NodeEntry(long heardNanos, @Nullable NodeReport report) {}
 }

@@ -1,18 +1,26 @@
 package io.arcstore.node.controller;
 
-import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.EncodedStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Asks every member of one topology for its status, and collects the latest answer of each. */
+/**
+ * Collects a fresh status of every member of one topology through the {@link StatusRelay}. When answers have stopped
+ * arriving, it calls the members that are missing or behind, so that none is reported for the fault of a relay.
+ */
 final class StatusPoll {
-    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Long enough to bypass two consecutive silent relays. */
+    private static final long TREE_IDLE_TIMEOUT_NANOS = StatusRelay.BYPASS_DELAY_NANOS * 11 / 5;
+
+    private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     /**
      * A call that fails quickly is repeated, because an idle connection that a past partition broke is noticed only when it
      * is used.
@@ -21,50 +29,73 @@ final class StatusPoll {
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Spreads the requests, so that the answers of 1,000 members do not arrive in one iteration of the event loop. */
-    private static final long REQUEST_SPACING_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    /** Spreads the calls, so that hundreds of them do not start in one iteration of the event loop. */
+    private static final long CALL_SPACING_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
     private final ControllerHost host;
-    private final Topology topology;
     private final long expectedEpoch;
-    private final long retryDeadlineNanos;
-    private final Consumer<Collection<Response.NodeStatus>> onComplete;
-    private final Map<String, Response.NodeStatus> statuses = new TreeMap<>();
-    private int awaitedCount;
+    private final Consumer<List<EncodedStatus>> onComplete;
+    private final Map<String, EncodedStatus> statuses = new TreeMap<>();
+    private final Set<String> awaitedNodeIds = new TreeSet<>();
+    private long currentTimerId;
+    private boolean isCalling;
 
-    /** A member below {@code expectedEpoch} is asked again until the timeout, because that epoch may still be in transit. */
-    StatusPoll(
-            ControllerHost host,
-            Topology topology,
-            long expectedEpoch,
-            Consumer<Collection<Response.NodeStatus>> onComplete) {
+    /** A member below {@code expectedEpoch} is awaited like a silent one, because that epoch may still be in transit. */
+    StatusPoll(ControllerHost host, Topology topology, long expectedEpoch, Consumer<List<EncodedStatus>> onComplete) {
         this.host = host;
-        this.topology = topology;
         this.expectedEpoch = expectedEpoch;
-        this.retryDeadlineNanos = host.getScheduler().getNanos() + TIMEOUT_NANOS;
         this.onComplete = onComplete;
+        topology.getCluster().members().forEach(member -> awaitedNodeIds.add(member.id()));
     }
 
-    void start() {
-        for (Member member : topology.getCluster().members()) {
-            host.getScheduler().schedule(awaitedCount++ * REQUEST_SPACING_NANOS, () -> requestStatus(member.id(), 1));
+    void start(StatusRelay relay) {
+        relay.queryMembers(expectedEpoch, batch -> {
+            batch.forEach(this::addStatus);
+            restartIdleTimer();
+        });
+    }
+
+    private void restartIdleTimer() {
+        long timerId = ++currentTimerId;
+        host.getScheduler().schedule(TREE_IDLE_TIMEOUT_NANOS, () -> {
+            if (timerId == currentTimerId && !isCalling) {
+                isCalling = true;
+                int callCount = 0;
+                for (String nodeId : awaitedNodeIds) {
+                    host.getScheduler().schedule(callCount++ * CALL_SPACING_NANOS, () -> callMember(nodeId, 1));
+                }
+            }
+        });
+    }
+
+    private void callMember(String nodeId, int attempt) {
+        long startNanos = host.getScheduler().getNanos();
+        host.call(nodeId, new Request.GetNodeStatus(), CALL_TIMEOUT_NANOS, response -> {
+            if (response instanceof Response.NodeStatus status) {
+                addStatus(StatusRelay.encodeStatus(status));
+            }
+            boolean wasQuick = host.getScheduler().getNanos() - startNanos < CALL_TIMEOUT_NANOS / 2;
+            if (awaitedNodeIds.contains(nodeId) && wasQuick && attempt < MAX_ATTEMPTS) {
+                host.getScheduler().schedule(RETRY_DELAY_NANOS, () -> callMember(nodeId, attempt + 1));
+            } else {
+                completeMember(nodeId);
+            }
+        });
+    }
+
+    private void addStatus(EncodedStatus status) {
+        if (awaitedNodeIds.contains(status.nodeId())) {
+            statuses.put(status.nodeId(), status);
+            if (status.epoch() >= expectedEpoch) {
+                completeMember(status.nodeId());
+            }
         }
     }
 
-    private void requestStatus(String nodeId, int attempt) {
-        long startNanos = host.getScheduler().getNanos();
-        host.call(nodeId, new Request.GetNodeStatus(), TIMEOUT_NANOS, response -> {
-            long nowNanos = host.getScheduler().getNanos();
-            boolean needsRetry = attempt < MAX_ATTEMPTS && nowNanos - startNanos < TIMEOUT_NANOS / MAX_ATTEMPTS;
-            if (response instanceof Response.NodeStatus status) {
-                statuses.put(nodeId, status);
-                needsRetry = status.epoch() < expectedEpoch && nowNanos - retryDeadlineNanos < 0;
-            }
-            if (needsRetry) {
-                host.getScheduler().schedule(RETRY_DELAY_NANOS, () -> requestStatus(nodeId, attempt + 1));
-            } else if (--awaitedCount == 0) {
-                onComplete.accept(statuses.values());
-            }
-        });
+    private void completeMember(String nodeId) {
+        if (awaitedNodeIds.remove(nodeId) && awaitedNodeIds.isEmpty()) {
+            onComplete.accept(List.copyOf(statuses.values()));
+            statuses.clear();
+        }
     }
 }

@@ -2,15 +2,16 @@ package io.arcstore.node.controller;
 
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
-import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.EncodedReport;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.Codec;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Reports the arcs that this node leads to the controller: all of them periodically, and soon after a change those
- * that are ahead of the topology. At most one report is in flight. No report depends on an earlier one.
+ * that are ahead of the topology. No report depends on an earlier one.
  */
 public final class StatusReporter {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -18,81 +19,65 @@ public final class StatusReporter {
     private static final long INTERVAL_PER_MEMBER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long MIN_COALESCING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A node or an arc that misses this many periodic reports counts as silent. */
+    private static final int MAX_MISSED_REPORTS = 4;
 
     private final ControllerHost host;
+    private final ReportRelay relay;
     private boolean isStarted;
-    private boolean isReportRequested;
-    private boolean isFullReportDue;
-    /** True from the scheduling of a report until its answer. */
-    private boolean isReporting;
+    private boolean isChangeReportScheduled;
 
-    public StatusReporter(ControllerHost host) {
+    public StatusReporter(ControllerHost host, ReportRelay relay) {
         this.host = host;
+        this.relay = relay;
     }
 
     /** Starts reporting. The host must have a topology. */
     public void start() {
         isStarted = true;
-        reportPeriodically();
+        host.getScheduler().defer(this::reportPeriodically);
     }
 
     /** Called when the descriptor or the leader of a local arc has changed. */
     public void onArcChanged() {
-        if (isStarted) {
-            requestReport(getCoalescingDelayNanos());
+        if (isStarted && !isChangeReportScheduled) {
+            isChangeReportScheduled = true;
+            host.getScheduler().schedule(getCoalescingDelayNanos(), () -> {
+                isChangeReportScheduled = false;
+                sendReport(false);
+            });
         }
     }
 
-    static long getIntervalNanos(Topology topology) {
+    /** Returns the age beyond which a report no longer shows that its node or its arcs are live. */
+    static long getMaxReportAgeNanos(ControllerHost host) {
+        return MAX_MISSED_REPORTS * getIntervalNanos(host.getTopology())
+                + host.getTree().getRelayDepth() * ReportRelay.MAX_DELAY_PER_RELAY_NANOS;
+    }
+
+    private static long getIntervalNanos(Topology topology) {
         return Math.max(MIN_INTERVAL_NANOS, topology.getCluster().members().size() * INTERVAL_PER_MEMBER_NANOS);
     }
 
     private void reportPeriodically() {
-        isFullReportDue = true;
-        requestReport(0);
+        sendReport(true);
+        relay.probeBypassedAncestors();
         long intervalNanos = getIntervalNanos(host.getTopology());
         long jitterNanos = host.getRandom().nextLong(intervalNanos / 10);
         host.getScheduler().schedule(intervalNanos - jitterNanos, this::reportPeriodically);
     }
 
-    private void requestReport(long delayNanos) {
-        isReportRequested = true;
-        if (!isReporting) {
-            isReporting = true;
-            host.getScheduler().schedule(delayNanos, this::sendReport);
-        }
-    }
-
-    private void sendReport() {
-        boolean isFull = isFullReportDue;
-        isReportRequested = false;
-        isFullReportDue = false;
+    private void sendReport(boolean isPeriodic) {
         Response.NodeStatus status = host.getNodeStatus();
         List<ReplicaStatus> ledArcs = status.replicas().stream()
-                .filter(replica -> status.nodeId().equals(replica.leader()) && (isFull || isAheadOfTopology(replica)))
+                .filter(replica ->
+                        status.nodeId().equals(replica.leader()) && (isPeriodic || isAheadOfTopology(replica)))
                 .map(this::omitKnownPieces)
                 .toList();
-        host.callController(
-                new ControllerRequest.Report(
-                        status.nodeId(),
-                        status.epoch(),
-                        status.backlogRecords(),
-                        status.replicas().size(),
-                        ledArcs),
-                TIMEOUT_NANOS,
-                response -> onResponse(response, isFull));
-    }
-
-    private void onResponse(Response response, boolean wasFull) {
-        isReporting = false;
-        if (response instanceof Response.Refusal) {
-            isFullReportDue |= wasFull;
-            requestReport(RETRY_DELAY_NANOS);
-        } else if (isReportRequested) {
-            requestReport(getCoalescingDelayNanos());
-        }
+        NodeReport report =
+                new NodeReport(status.backlogRecords(), status.replicas().size(), ledArcs);
+        relay.sendOwnReport(new EncodedReport(
+                status.nodeId(), isPeriodic, 0, Codec.of(NodeReport.class).encode(report)));
     }
 
     /** Keeps the controller at 4,000 reports per second when the arcs of all nodes change together. */

@@ -6,6 +6,9 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.Controller;
 import io.arcstore.node.controller.ControllerHost;
+import io.arcstore.node.controller.MemberTree;
+import io.arcstore.node.controller.ReportRelay;
+import io.arcstore.node.controller.StatusRelay;
 import io.arcstore.node.controller.StatusReporter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.read.ReadBarrier;
@@ -15,6 +18,7 @@ import io.arcstore.node.replica.Refusals;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
@@ -23,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** Runs the controller and the status reporter on a node, and routes the requests for the controller. */
+/** Runs the controller, the status reporter and the relays on a node, and routes the requests for the controller. */
 public final class ControllerGateway implements ControllerHost {
     private final NodeContext context;
     private final ReplicaSet replicas;
@@ -32,6 +36,8 @@ public final class ControllerGateway implements ControllerHost {
     private final Supplier<Response.NodeStatus> statusSupplier;
     private final Refusals refusals;
     private final ControllerStore store;
+    private final ReportRelay reportRelay;
+    private final StatusRelay statusRelay;
     private final Controller controller;
     private final StatusReporter reporter;
 
@@ -48,13 +54,22 @@ public final class ControllerGateway implements ControllerHost {
         this.statusSupplier = statusSupplier;
         this.refusals = new Refusals(context, replicas);
         this.store = new ControllerStore(context, replicas);
-        this.controller = new Controller(this);
-        this.reporter = new StatusReporter(this);
+        this.reportRelay = new ReportRelay(this);
+        this.statusRelay = new StatusRelay(this);
+        this.controller = new Controller(this, statusRelay);
+        this.reporter = new StatusReporter(this, reportRelay);
+    }
+
+    public ReportRelay getReportRelay() {
+        return reportRelay;
+    }
+
+    public StatusRelay getStatusRelay() {
+        return statusRelay;
     }
 
     /** Starts once the node has a topology. */
     public void start() {
-
         reporter.start();
     }
 
@@ -74,7 +89,7 @@ public final class ControllerGateway implements ControllerHost {
         ArcReplica replica = replicas.find(Arc.CONTROLLER_ID);
         long term = getControllerTerm();
         if (term == 0
-                && (request instanceof ControllerRequest.Report
+                && (request instanceof ControllerRequest.SubmitReports
                         || request instanceof ControllerRequest.ConfirmTopology)) {
             refusals.relayOrRefuse(Arc.CONTROLLER_ID, null, request, responder);
         } else if (replica == null || term == 0) {
@@ -123,6 +138,11 @@ public final class ControllerGateway implements ControllerHost {
     }
 
     @Override
+    public MemberTree getTree() {
+        return topologyService.getTree();
+    }
+
+    @Override
     public Response.NodeStatus getNodeStatus() {
         return statusSupplier.get();
     }
@@ -140,6 +160,11 @@ public final class ControllerGateway implements ControllerHost {
             }
             onComplete.accept(isCommitted);
         });
+    }
+
+    @Override
+    public void sendMessage(String nodeId, PeerMessage message) {
+        context.outbox().sendLarge(nodeId, message);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.ControllerHost;
+import io.arcstore.node.controller.MemberTree;
 import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the topology of this node current, serves it to others, and finds the leader of the controller.
  *
- * <p>An epoch is pushed down the {@link BroadcastTree}. A node that the push misses, because it or an ancestor
+ * <p>An epoch is pushed down the {@link MemberTree}. A node that the push misses, because it or an ancestor
  * was down, sees the epoch in the next frame of any peer, fetches it from there, and relays it to its own subtree.
  */
 public final class TopologyService {
@@ -51,7 +52,7 @@ public final class TopologyService {
     private long nextQueryNanos;
     private @Nullable String controllerHint;
     private int failedCallCount;
-    private @Nullable BroadcastTree tree;
+    private @Nullable MemberTree tree;
     private long treeEpoch;
 
     private record Confirmation(Runnable onCurrent, int attemptCount) {}
@@ -82,15 +83,14 @@ public final class TopologyService {
 
     /** Sends an epoch that this node has committed to the top of the tree, and to its own subtree. */
     public void broadcast(TopologyDelta delta) {
-        sendUpdate(getTree().topNodeIds(), delta);
-        relay(delta);
+        sendUpdate(getTree().listLeaderChildren(context.nodeId()), delta);
     }
 
     public void onUpdate(TopologyDelta delta) {
         boolean isNew = context.topology().get().canApply(delta);
         context.topology().adopt(delta);
         if (isNew && delta.epoch() - delta.baseEpoch() <= MAX_RELAYED_EPOCHS) {
-            relay(delta);
+            sendUpdate(getTree().listChildren(context.nodeId()), delta);
         }
     }
 
@@ -122,14 +122,10 @@ public final class TopologyService {
         });
     }
 
-    private void relay(TopologyDelta delta) {
-        sendUpdate(getTree().childNodeIds(), delta);
-    }
-
-    private BroadcastTree getTree() {
+    MemberTree getTree() {
         ClusterState cluster = context.topology().get().getCluster();
         if (tree == null || treeEpoch != cluster.updatedEpoch()) {
-            tree = BroadcastTree.create(cluster.members(), context.nodeId());
+            tree = new MemberTree(cluster.members(), context.options().treeFanOut());
             treeEpoch = cluster.updatedEpoch();
         }
         return tree;

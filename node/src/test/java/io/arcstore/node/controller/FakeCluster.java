@@ -13,8 +13,10 @@ import io.arcstore.model.Position;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
+import io.arcstore.node.NodeOptions;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
@@ -36,14 +38,14 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** A real controller and real reporters on virtual time, around {@link FakeArc}s that carry out the orders. */
+/** A real controller, reporters and relays on virtual time, around {@link FakeArc}s that carry out the orders. */
 final class FakeCluster implements Scheduler {
     static final long ARC_BYTES = 32 << 20;
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_WAIT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     final Set<String> downNodes = new TreeSet<>();
-    /** The next call to each of these nodes fails at once. */
+    /** Messages to each of these nodes are lost until a call to it has failed. */
     final Set<String> disconnectedNodes = new HashSet<>();
     /** Nodes that answer, but stay on the given epoch. */
     final Map<String, Long> staleEpochs = new TreeMap<>();
@@ -59,7 +61,9 @@ final class FakeCluster implements Scheduler {
     private final Map<String, StatusReporter> reporters = new TreeMap<>();
     private final Map<String, List<FakeArc>> arcsByOwner = new HashMap<>();
     private final RandomGenerator random = new Random(1);
-    private final Controller controller = new Controller(new Host("n1"));
+    private final Map<String, Host> hosts = new HashMap<>();
+    private final Map<Long, MemberTree> treesByEpoch = new HashMap<>();
+    private final Controller controller = new Controller(getHost("n1"), getHost("n1").statusRelay);
     private long nanos;
     private long sequence;
     private long controllerTerm = 1;
@@ -196,7 +200,7 @@ final class FakeCluster implements Scheduler {
     private void stepNodes() {
         for (Member member : getTopology().getCluster().members()) {
             if (!reporters.containsKey(member.id())) {
-                reporters.put(member.id(), new StatusReporter(new Host(member.id())));
+                reporters.put(member.id(), new StatusReporter(getHost(member.id()), getHost(member.id()).reportRelay));
                 reporters.get(member.id()).start();
             }
         }
@@ -232,10 +236,16 @@ final class FakeCluster implements Scheduler {
                         .toList());
     }
 
+    private Host getHost(String nodeId) {
+        return hosts.computeIfAbsent(nodeId, Host::new);
+    }
+
     private record Task(long nanos, long sequence, Runnable action) {}
 
     private final class Host implements ControllerHost {
         private final String nodeId;
+        private final ReportRelay reportRelay = new ReportRelay(this);
+        private final StatusRelay statusRelay = new StatusRelay(this);
 
         Host(String nodeId) {
             this.nodeId = nodeId;
@@ -262,13 +272,20 @@ final class FakeCluster implements Scheduler {
         }
 
         @Override
+        public MemberTree getTree() {
+            ClusterState cluster = getTopology().getCluster();
+            return treesByEpoch.computeIfAbsent(
+                    cluster.updatedEpoch(), _ -> new MemberTree(cluster.members(), NodeOptions.DEFAULT_TREE_FAN_OUT));
+        }
+
+        @Override
         public Response.NodeStatus getNodeStatus() {
             return getStatus(nodeId);
         }
 
         @Override
         public long getControllerTerm() {
-            return controllerTerm;
+            return nodeId.equals("n1") ? controllerTerm : 0;
         }
 
         @Override
@@ -285,11 +302,28 @@ final class FakeCluster implements Scheduler {
         }
 
         @Override
+        public void sendMessage(String receiverId, PeerMessage message) {
+            if (downNodes.contains(receiverId) || disconnectedNodes.contains(receiverId)) {
+                return;
+            }
+            StatusRelay receiver = getHost(receiverId).statusRelay;
+            schedule(STEP_NANOS / 2, () -> {
+                if (message instanceof PeerMessage.StatusQuery query) {
+                    receiver.onQuery(nodeId, query);
+                } else {
+                    receiver.onBatch((PeerMessage.StatusBatch) message);
+                }
+            });
+        }
+
+        @Override
         public void call(String calleeId, Request request, long timeoutNanos, Consumer<Response> callback) {
-            if (downNodes.contains(calleeId)) {
+            if (downNodes.contains(calleeId) || downNodes.contains(nodeId)) {
                 timeOut(timeoutNanos, callback);
             } else if (disconnectedNodes.remove(calleeId)) {
                 timeOut(STEP_NANOS, callback);
+            } else if (request instanceof Request.RelayReports relay) {
+                defer(() -> callback.accept(getHost(calleeId).reportRelay.acceptReports(relay.reports())));
             } else {
                 schedule(STEP_NANOS, () -> callback.accept(getStatus(calleeId)));
             }

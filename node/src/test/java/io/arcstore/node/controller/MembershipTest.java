@@ -94,8 +94,6 @@ class MembershipTest {
                 .allSatisfy(arc -> assertThat(arc.descriptor.owners()).containsExactlyInAnyOrder("n4", "n5", "n6"));
         assertThat(cluster.changeMembers(change)).isInstanceOf(ControllerResponse.Committed.class);
         assertThat(((Response.Refusal) cluster.addNode("n1")).message()).contains("was removed");
-        var answer = (Response.TopologyResult) cluster.call(new ControllerRequest.Report("n1", 1, 0, 0, List.of()));
-        assertThat(answer.delta().cluster().removedNodeIds()).contains("n1");
     }
 
     @Test

@@ -15,7 +15,7 @@ public final class Frames {
     /** "ARCS" in ASCII. */
     public static final int MAGIC = 0x41524353;
 
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     /** A client of this version gets only responses that it knows. A peer would get log entries that it cannot decode. */
     private static final int MIN_CLIENT_VERSION = 1;

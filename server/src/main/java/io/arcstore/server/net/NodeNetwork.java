@@ -86,6 +86,7 @@ public final class NodeNetwork {
     /** Directs all input to {@code endpoint}. It is called on the loop, before the node sends anything. */
     public void attachNode(NodeEndpoint endpoint) {
         node = endpoint;
+        transport.closeIdleLinks();
         runTick();
     }
 

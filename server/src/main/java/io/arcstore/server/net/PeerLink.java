@@ -25,6 +25,7 @@ final class PeerLink {
     private final boolean isOutboundPreferred;
     private @Nullable Connection outbound;
     private @Nullable Connection inbound;
+    private boolean isUsed;
     private long backoffNanos;
     private long lastCloseNanos = System.nanoTime();
 
@@ -37,6 +38,7 @@ final class PeerLink {
 
     /** Drops {@code frame} during the backoff, and when too much output is unsent. */
     void send(PeerFrame frame) {
+        isUsed = true;
         if (inbound == null && outbound == null && System.nanoTime() - lastCloseNanos >= backoffNanos) {
             outbound = transport.dial(peerId, isBulk, new HandshakeSession());
         }
@@ -50,10 +52,9 @@ final class PeerLink {
 
     /** The peer dials only when it has no connection, so any earlier established one is dead or about to be idle. */
     void acceptInbound(Connection connection) {
-        if (inbound != null) {
-            inbound.close();
-        }
+        closeInbound();
         inbound = connection;
+        isUsed = true;
         backoffNanos = 0;
         connection.establish(new FrameSession(connection), transport.getOutputBudget());
     }
@@ -62,6 +63,21 @@ final class PeerLink {
     void closeOutbound() {
         if (outbound != null) {
             outbound.close();
+        }
+    }
+
+    /** Closes both connections if neither has carried a frame since the last call. Closing only one would start a failover. */
+    void closeIfIdle() {
+        if (!isUsed) {
+            closeOutbound();
+            closeInbound();
+        }
+        isUsed = false;
+    }
+
+    private void closeInbound() {
+        if (inbound != null) {
+            inbound.close();
         }
     }
 
@@ -128,6 +144,7 @@ final class PeerLink {
 
         @Override
         public void onFrame(ByteBuf body) {
+            isUsed = true;
             transport.deliverFrame(peerId, Frames.PEER.readWhole(body));
         }
 

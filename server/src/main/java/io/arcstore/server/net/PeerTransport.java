@@ -23,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Transport} over TCP. Snapshot chunks have a connection of their own, so probes never queue behind them. */
@@ -32,6 +34,9 @@ final class PeerTransport implements Transport {
     private static final int CONNECT_TIMEOUT_MILLIS = 900;
     /** The kernel resets a connection whose data stays unacknowledged this long, instead of backing off for minutes. */
     private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 1500;
+
+    /** A connection without frames is closed after one to two of these intervals. Heartbeats keep those of shared arcs open. */
+    private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final String nodeId;
     private final NodeLoop loop;
@@ -117,6 +122,14 @@ final class PeerTransport implements Transport {
                         },
                         loop);
         return connection;
+    }
+
+    /** Closes the idle connections, now and periodically. */
+    void closeIdleLinks() {
+        Stream.concat(links.values().stream(), bulkLinks.values().stream())
+                .toList()
+                .forEach(PeerLink::closeIfIdle);
+        loop.schedule(IDLE_CHECK_INTERVAL_NANOS, this::closeIdleLinks);
     }
 
     List<String> getAnnouncedAddresses() {

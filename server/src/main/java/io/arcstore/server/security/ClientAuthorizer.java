@@ -57,7 +57,7 @@ public final class ClientAuthorizer {
             case Request.GetTopology _, Request.Probe _ -> current.requireRole(Role.READ);
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
-            case PieceRequest _, SurveyRequest _, ControllerRequest.Report _ ->
+            case PieceRequest _, SurveyRequest _, ControllerRequest.SubmitReports _, Request.RelayReports _ ->
                 throw new ArcstoreException(
                         ErrorCode.FORBIDDEN,
                         "only a node may send " + request.getClass().getSimpleName());

@@ -4,20 +4,15 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MICROSE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
 import io.arcstore.protocol.ControllerRequest;
-import io.arcstore.protocol.PeerMessage;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.Environment;
-import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +26,13 @@ final class ScaleMeasurement {
 
     private final SimulatedCluster cluster;
     private final Consumer<String> output;
-    private final Map<String, Long> countsBySender = new HashMap<>();
-    private final Map<String, Long> countsByKind = new TreeMap<>();
+    private final PeerTraffic traffic = new PeerTraffic();
 
     ScaleMeasurement(long seed, int nodeCount, Consumer<String> output, @Nullable Consumer<String> traceOutput) {
         this.cluster = SimulatedCluster.initialize(
                 Environment.create(seed, traceOutput), ClusterConfig.of(nodeCount, ClusterConfig.PLANNED_ARCS));
         this.output = output;
-        cluster.getNetwork().addObserver(this::countMessage);
+        cluster.getNetwork().addObserver(traffic::countMessage);
     }
 
     void runPhases() {
@@ -50,6 +44,8 @@ final class ScaleMeasurement {
         for (int count = 0; count < EPOCH_COUNT; count++) {
             measurePhase("one epoch, from the request to the last node", this::spreadEpoch);
         }
+        measurePhase("drain of all nodes", () -> cluster.getOperator().awaitDrain(cluster.getNodeIds()));
+        measurePhase("resume", cluster.getOperator()::awaitResume);
         SimulatedNode node = cluster.getNodes().getLast();
         measurePhase("failover after a kill", () -> awaitFailover(node, node::kill));
         measurePhase("restart", this::restartNodes);
@@ -89,27 +85,18 @@ final class ScaleMeasurement {
     }
 
     private void measurePhase(String name, Runnable phase) {
-        countsBySender.clear();
-        countsByKind.clear();
+        traffic.resetCounts();
         long startNanos = cluster.getEnvironment().events().getNanos();
         phase.run();
-        LongSummaryStatistics counts = cluster.getNodeIds().stream()
-                .mapToLong(nodeId -> countsBySender.getOrDefault(nodeId, 0L))
-                .summaryStatistics();
+        LongSummaryStatistics counts = traffic.summarizeMessageCounts();
         output.accept(String.format(
                 Locale.ROOT,
-                "%s: %.1f ms; messages sent per node: mean %.1f, maximum %d; %s",
+                "%s: %.1f ms; messages sent and received per node: mean %.1f, maximum %d; at most %d peers; %s",
                 name,
                 (cluster.getEnvironment().events().getNanos() - startNanos) / 1e6,
-                counts.getAverage(),
+                (double) counts.getSum() / cluster.getNodes().size(),
                 counts.getMax(),
-                countsByKind));
-    }
-
-    private void countMessage(Envelope envelope) {
-        if (envelope.message() instanceof PeerMessage message) {
-            countsBySender.merge(envelope.senderId(), 1L, Long::sum);
-            countsByKind.merge(message.getClass().getSimpleName(), 1L, Long::sum);
-        }
+                traffic.getMaxPeerCount(),
+                traffic.getCountsByKind()));
     }
 }

@@ -159,7 +159,8 @@ public final class Simulation {
                 random.drawLogUniform(500, 1 << 18),
                 (int) random.drawLogUniform(50, 1 << 13),
                 (int) random.drawLogUniform(4, 4096),
-                random.drawLogUniform(500 * MILLISECOND, 10 * SECOND));
+                random.drawLogUniform(500 * MILLISECOND, 10 * SECOND),
+                random.nextInt(1, 4));
         int nodeCount = replicationFactor + random.nextInt(replicationFactor == 5 ? 3 : 4);
         int arcCount = random.drawChance(0.05) ? ClusterConfig.PLANNED_ARCS : random.nextInt(1, 4);
         return ClusterConfig.of(nodeCount, arcCount).withSettings(settings).withOptions(options);

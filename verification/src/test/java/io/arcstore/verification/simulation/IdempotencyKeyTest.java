@@ -32,7 +32,8 @@ class IdempotencyKeyTest {
                             2000,
                             1 << 16,
                             MAX_RECORDED_RESULTS,
-                            TimeUnit.SECONDS.toNanos(10))));
+                            TimeUnit.SECONDS.toNanos(10),
+                            NodeOptions.DEFAULT_TREE_FAN_OUT)));
     private final SimulatedClient client = cluster.createClient();
 
     @Test

@@ -12,7 +12,14 @@ class ResultBudgetTest extends Scenario {
 
     ResultBudgetTest() {
         super(ClusterConfig.of(3, ARC_COUNT)
-                .withOptions(new NodeOptions(1 << 20, 2048, 1 << 16, 1 << 16, MAX_RECORDED_RESULTS, DEMOTION_NANOS)));
+                .withOptions(new NodeOptions(
+                        1 << 20,
+                        2048,
+                        1 << 16,
+                        1 << 16,
+                        MAX_RECORDED_RESULTS,
+                        DEMOTION_NANOS,
+                        NodeOptions.DEFAULT_TREE_FAN_OUT)));
     }
 
     @Test

@@ -48,8 +48,8 @@ abstract class Scenario {
     static final int MAX_RECORDED_RESULTS = 64;
     static final long DEMOTION_NANOS = 10 * SECOND;
 
-    private static final NodeOptions OPTIONS =
-            new NodeOptions(1 << 20, 2048, 1 << 16, 1 << 16, MAX_RECORDED_RESULTS, DEMOTION_NANOS);
+    private static final NodeOptions OPTIONS = new NodeOptions(
+            1 << 20, 2048, 1 << 16, 1 << 16, MAX_RECORDED_RESULTS, DEMOTION_NANOS, NodeOptions.DEFAULT_TREE_FAN_OUT);
 
     /** A change of the arc that a script makes at its critical moment. */
     enum ArcChange {
@@ -216,6 +216,22 @@ abstract class Scenario {
 
     static boolean hasCall(Envelope envelope, Class<?> requestType) {
         return envelope.message() instanceof PeerMessage.Call call && requestType.isInstance(call.request());
+    }
+
+    final String addRootInArc(long arcId) {
+        String root = IntStream.iterate(1, userId -> userId + 1)
+                .mapToObj(userId -> "users/" + userId)
+                .filter(candidate -> inspector.getArc(candidate).id() == arcId)
+                .findFirst()
+                .orElseThrow();
+        if (!roots.contains(root)) {
+            roots.add(root);
+        }
+        return root;
+    }
+
+    final long getNanos() {
+        return cluster.getEnvironment().events().getNanos();
     }
 
     final EventLoop getLoop(String nodeId) {

@@ -1,0 +1,13 @@
+package io.arcstore.node.controller;
+
+import io.arcstore.protocol.EncodedReport;
+import io.arcstore.protocol.ReplicaStatus;
+import java.util.List;
+
+/**
+ * The body of an {@link EncodedReport}.
+ *
+ * @param replicaCount how many replicas the node holds, led or not
+ * @param ledArcs the replicas that lead their arcs
+ */
+public record NodeReport(long backlogRecords, int replicaCount, List<ReplicaStatus> ledArcs) {}
