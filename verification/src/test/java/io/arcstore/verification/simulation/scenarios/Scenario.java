@@ -218,18 +218,6 @@ abstract class Scenario {
         return envelope.message() instanceof PeerMessage.Call call && requestType.isInstance(call.request());
     }
 
-    final String addRootInArc(long arcId) {
-        String root = IntStream.iterate(1, userId -> userId + 1)
-                .mapToObj(userId -> "users/" + userId)
-                .filter(candidate -> inspector.getArc(candidate).id() == arcId)
-                .findFirst()
-                .orElseThrow();
-        if (!roots.contains(root)) {
-            roots.add(root);
-        }
-        return root;
-    }
-
     final long getNanos() {
         return cluster.getEnvironment().events().getNanos();
     }
