@@ -53,11 +53,13 @@ class FormatSchemaTest {
     }
 
     @Test
-    void wireVersion3RemovesOnlyTheReportThatNoClientSends() throws IOException {
+    void wireVersion3ChangesOnlyMessagesBetweenNodes() throws IOException {
         List<String> removed = new ArrayList<>(readAlternatives("wire-2.txt"));
         removed.removeAll(readAlternatives("wire-3.txt"));
 
-        assertThat(removed).hasSize(2).allMatch(definition -> definition.contains("Report"));
+        assertThat(removed)
+                .hasSize(3)
+                .allMatch(definition -> definition.contains("Report") || definition.contains("AppendAccepted"));
     }
 
     /** Returns one element for each record, and one for each subtype or constant of a type. */

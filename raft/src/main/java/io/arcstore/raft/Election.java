@@ -225,14 +225,17 @@ final class Election {
                         || replica.log.getMembershipIndex() > replica.log.getCommitIndex());
     }
 
-    /** Returns how many reachable nodes start an election before this one: the preferred leader, then by seat order. */
+    /**
+     * Returns how many reachable nodes start an election before this one: the preferred leader, then by seat order. A replica
+     * with an apply backlog comes last.
+     */
     private int getRank() {
         List<String> nodeIds = new ArrayList<>(replica.getMembership().getNodeIds());
         nodeIds.removeIf(nodeId -> !replica.isReachable(nodeId));
         nodeIds.sort(
                 Comparator.comparing(nodeId -> !nodeId.equals(replica.getGoal().preferredLeader())));
         int rank = nodeIds.indexOf(replica.self.nodeId());
-        return rank < 0 ? nodeIds.size() : rank;
+        return rank < 0 || host.hasApplyBacklog() ? nodeIds.size() : rank;
     }
 
     private long getRetryNanos() {

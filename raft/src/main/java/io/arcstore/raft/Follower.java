@@ -67,7 +67,12 @@ final class Follower {
         acknowledgedIndex = getMatchIndex();
         replica.host.send(
                 leaderId,
-                new AppendAccepted(replica.getTerm(), replica.self.token(), acknowledgedIndex, log.getCommitIndex()));
+                new AppendAccepted(
+                        replica.getTerm(),
+                        replica.self.token(),
+                        acknowledgedIndex,
+                        log.getCommitIndex(),
+                        replica.host.hasApplyBacklog()));
     }
 
     private void reject(String leaderId, Append append) {

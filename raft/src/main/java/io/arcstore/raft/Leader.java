@@ -61,6 +61,11 @@ final class Leader {
         return progress != null && progress.hasReached(index) ? new Voter(nodeId, progress.getToken()) : null;
     }
 
+    boolean hasApplyBacklog(String nodeId) {
+        Progress progress = followers.get(nodeId);
+        return progress != null && progress.hasApplyBacklog();
+    }
+
     List<String> getLiveVoters() {
         Membership membership = replica.getMembership();
         boolean isSettled = hasCommittedInTerm() && !membership.isJoint();

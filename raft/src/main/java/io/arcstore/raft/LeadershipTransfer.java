@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the leadership to the preferred leader, or to any voter when this node is removed or should not lead. Proposals
- * stop until the target holds the whole log, so that it wins at once and no write is left in doubt.
+ * stop until the target holds the whole log, so that it wins at once and no write is left in doubt. A target with an
+ * apply backlog is the last choice, and only of a leader that must leave.
  */
 final class LeadershipTransfer {
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -75,8 +76,8 @@ final class LeadershipTransfer {
                 .filter(seat -> !seat.equals(replica.self)
                         && seat.equals(leader.findInstanceAt(seat.nodeId(), replica.log.getCommitIndex())))
                 .map(Voter::nodeId)
-                .filter(nodeId -> mustLeave || nodeId.equals(preferredId))
-                .min(Comparator.comparing(nodeId -> !nodeId.equals(preferredId)))
+                .filter(nodeId -> mustLeave || (nodeId.equals(preferredId) && !leader.hasApplyBacklog(nodeId)))
+                .min(Comparator.comparing(leader::hasApplyBacklog).thenComparing(nodeId -> !nodeId.equals(preferredId)))
                 .orElse(null);
     }
 }

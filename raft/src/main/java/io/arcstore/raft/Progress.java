@@ -28,6 +28,7 @@ final class Progress {
 
     private long sentCommitIndex;
     private long acknowledgedCommitIndex;
+    private boolean hasApplyBacklog;
     private long lastSendNanos;
     private long retryDeadlineNanos;
 
@@ -61,12 +62,17 @@ final class Progress {
         return !isProbing && matchIndex >= index && replica.isReachable(nodeId);
     }
 
+    boolean hasApplyBacklog() {
+        return hasApplyBacklog;
+    }
+
     void onRestart() {
         changeInstance(UNKNOWN_TOKEN);
     }
 
     void onAccepted(AppendAccepted accepted) {
         changeInstanceIfNew(accepted.token());
+        hasApplyBacklog = accepted.hasApplyBacklog();
         acknowledgedCommitIndex = Math.max(acknowledgedCommitIndex, accepted.commitIndex());
         if (isProbing || accepted.matchIndex() > matchIndex) {
             matchIndex = Math.max(matchIndex, accepted.matchIndex());
@@ -118,10 +124,15 @@ final class Progress {
         }
     }
 
-    /** Repeats what was lost and announces the commit index. Returns whether the node still owes a reply. */
+    /**
+     * Repeats what was lost, announces the commit index, and polls for the end of an apply backlog. Returns whether the node
+     * still owes a reply.
+     */
     boolean tick(long retainIndex) {
-        boolean isCurrent =
-                !isProbing && matchIndex == log.getLastIndex() && acknowledgedCommitIndex >= log.getCommitIndex();
+        boolean isCurrent = !isProbing
+                && matchIndex == log.getLastIndex()
+                && acknowledgedCommitIndex >= log.getCommitIndex()
+                && !hasApplyBacklog;
         if (isCurrent || !replica.isReachable(nodeId)) {
             return false;
         }

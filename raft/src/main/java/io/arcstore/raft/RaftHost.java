@@ -22,6 +22,9 @@ public interface RaftHost {
     /** Returns false while this node should not lead, because it is stopping or its disk is unhealthy. */
     boolean canLead();
 
+    /** Returns whether the state machine is so far behind that, as a leader, this replica would delay its first writes. */
+    boolean hasApplyBacklog();
+
     /** Returns the nodes that may hold a voting replica, by the topology known here. */
     List<String> getInvolvedNodes();
 

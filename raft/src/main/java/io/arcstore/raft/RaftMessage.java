@@ -22,8 +22,13 @@ public sealed interface RaftMessage {
             boolean isLogStart)
             implements RaftMessage {}
 
-    /** The log of the instance {@code token} is durable and equal to the leader's up to {@code matchIndex}. */
-    record AppendAccepted(long term, long token, long matchIndex, long commitIndex) implements RaftMessage {}
+    /**
+     * The log of the instance {@code token} is durable and equal to the leader's up to {@code matchIndex}.
+     *
+     * @param hasApplyBacklog see {@link RaftHost#hasApplyBacklog}
+     */
+    record AppendAccepted(long term, long token, long matchIndex, long commitIndex, boolean hasApplyBacklog)
+            implements RaftMessage {}
 
     /** The log did not match at {@code previousIndex}. The leader should continue after {@code hintIndex}. */
     record AppendRejected(long term, long token, long previousIndex, long hintIndex) implements RaftMessage {}

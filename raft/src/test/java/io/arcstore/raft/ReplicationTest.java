@@ -91,7 +91,7 @@ class ReplicationTest {
         long index = leader.propose("x");
         group.run();
 
-        leader.replica.step("b", new AppendAccepted(leader.replica.getTerm(), oldToken, index, 0));
+        leader.replica.step("b", new AppendAccepted(leader.replica.getTerm(), oldToken, index, 0, false));
         assertThat(leader.getCommittedCommands()).isEmpty();
     }
 

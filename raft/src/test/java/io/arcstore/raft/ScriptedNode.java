@@ -106,6 +106,11 @@ final class ScriptedNode implements RaftHost {
     }
 
     @Override
+    public boolean hasApplyBacklog() {
+        return false;
+    }
+
+    @Override
     public List<String> getInvolvedNodes() {
         return group.involvedNodes;
     }

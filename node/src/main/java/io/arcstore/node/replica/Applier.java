@@ -66,6 +66,12 @@ final class Applier {
         }
     }
 
+    /** Returns whether a new entry would wait for more than one run, or for the store. */
+    boolean hasBacklog() {
+        RaftLog log = replica.getRaft().getLog();
+        return log.getByteCount(machine.getAppliedIndex(), log.getLastIndex()) > MAX_RUN_BYTES || store.isBackedUp(1);
+    }
+
     /** Returns the share of the store's limit of unwritten bytes up to which this replica may apply entries. */
     private double getStoreShare() {
         RaftLog log = replica.getRaft().getLog();

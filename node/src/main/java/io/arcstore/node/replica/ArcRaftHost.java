@@ -70,6 +70,11 @@ final class ArcRaftHost implements RaftHost {
     }
 
     @Override
+    public boolean hasApplyBacklog() {
+        return replica.hasApplyBacklog();
+    }
+
+    @Override
     public List<String> getInvolvedNodes() {
         Topology topology = context.topology().get();
         Placement placement = topology.findPlacement(replica.getArcId());

@@ -225,6 +225,10 @@ public final class ArcReplica {
         markDirty();
     }
 
+    boolean hasApplyBacklog() {
+        return applier != null && applier.hasBacklog();
+    }
+
     void onMessage(String senderId, RaftMessage message) {
         boolean isBacklogged = machine != null
                 && raft.getLog()

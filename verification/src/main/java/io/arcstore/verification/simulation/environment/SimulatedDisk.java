@@ -17,6 +17,8 @@ public final class SimulatedDisk {
     private final SimulatedLogStore log;
     private final SimulatedDocumentStore store;
     private long maxLatencyNanos = HEALTHY_MAX_LATENCY_NANOS;
+    private long storeBytesPerSecond;
+    private long storeIdleNanos;
     private boolean isFull;
     private boolean dropsAllUnsyncedWrites;
     private @Nullable Runnable onSyncFailure;
@@ -47,6 +49,12 @@ public final class SimulatedDisk {
     /** Makes each operation take up to {@code nanos}; 0 restores the healthy latency. */
     public void setMaxLatency(long nanos) {
         maxLatencyNanos = Math.max(nanos, HEALTHY_MAX_LATENCY_NANOS);
+    }
+
+    /** Limits the rate at which the document store writes documents; 0 removes the limit. */
+    public void setStoreBytesPerSecond(long bytesPerSecond) {
+        storeBytesPerSecond = bytesPerSecond;
+        storeIdleNanos = loop.getNanos();
     }
 
     /** While the log is hung, no append completes. */
@@ -98,8 +106,14 @@ public final class SimulatedDisk {
         storeCompletions.post(4 * drawLatency(), () -> finishSync(completion));
     }
 
-    void completeStoreWrite(Runnable completion) {
-        storeCompletions.post(drawLatency(), completion);
+    void completeStoreWrite(long documentBytes, Runnable completion) {
+        long queueNanos = 0;
+        if (storeBytesPerSecond > 0) {
+            queueNanos = Math.max(0, storeIdleNanos - loop.getNanos())
+                    + documentBytes * EventQueue.SECOND / storeBytesPerSecond;
+            storeIdleNanos = loop.getNanos() + queueNanos;
+        }
+        storeCompletions.post(queueNanos + drawLatency(), completion);
     }
 
     private void finishSync(Runnable completion) {

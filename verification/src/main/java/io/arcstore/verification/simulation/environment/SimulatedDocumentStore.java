@@ -56,17 +56,20 @@ public final class SimulatedDocumentStore implements DocumentStore {
     @Override
     public void write(List<StoreOperation> batch, Runnable onWritten) {
         DocumentTable documents = getDocuments();
+        long documentBytes = 0;
         for (StoreOperation operation : batch) {
             documents = documents.apply(operation);
             if (operation instanceof TrackUsage track) {
                 startMeasurement(track, documents);
             } else if (operation instanceof StoreOperation.UntrackUsage untrack) {
                 trackedArcs.remove(untrack.arcId());
+            } else if (operation instanceof StoreOperation.PutDocument put) {
+                documentBytes += put.document().json().length;
             }
         }
         versions.add(new Version(List.copyOf(batch), documents));
         int index = versions.size() - 1;
-        disk.completeStoreWrite(() -> {
+        disk.completeStoreWrite(documentBytes, () -> {
             visibleIndex = index;
             onWritten.run();
         });
