@@ -100,8 +100,6 @@ class ZoneReturnTest extends Scenario {
     private long measureWriteNanos(String coordinate) {
         long startNanos = getNanos();
         client.put(coordinate, createValue(writeCount++)).awaitValue();
-        if (getNanos() - startNanos > 100 * MILLISECOND)
-        return getNanos() - startNanos;
     }
 
     private boolean isBacklogApplied() {
