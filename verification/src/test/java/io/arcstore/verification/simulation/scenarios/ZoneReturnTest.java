@@ -100,6 +100,7 @@ class ZoneReturnTest extends Scenario {
     private long measureWriteNanos(String coordinate) {
         long startNanos = getNanos();
         client.put(coordinate, createValue(writeCount++)).awaitValue();
+        return getNanos() - startNanos;
     }
 
     private boolean isBacklogApplied() {
