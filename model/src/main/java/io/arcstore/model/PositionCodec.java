@@ -55,6 +55,31 @@ public final class PositionCodec {
         return new Coordinate(segments);
     }
 
+    /** Returns the text of the coordinate of a stored document. Unlike {@link #decode}, it does not validate the segments. */
+    public static String decodePath(Position position) {
+        byte[] bytes = position.bytes();
+        byte[] path = new byte[bytes.length];
+        int length = 0;
+        int start = Position.HASH_BYTES;
+        do {
+            int end = findSegmentEnd(bytes, start);
+            if (end < 0) {
+                throw createMalformedError(position, start);
+            }
+            int leadingZeroCount = bytes[end - 1] & 0xFF;
+            if (leadingZeroCount > 0) {
+                path = Arrays.copyOf(path, path.length + leadingZeroCount);
+                Arrays.fill(path, length, length + leadingZeroCount, (byte) '0');
+                length += leadingZeroCount;
+            }
+            System.arraycopy(bytes, start + 1, path, length, end - start - 2);
+            length += end - start - 2;
+            path[length++] = '/';
+            start = end;
+        } while (start < bytes.length);
+        return new String(path, 0, length - 1, StandardCharsets.UTF_8);
+    }
+
     /** Returns the last segment of the coordinate at {@code position}, without decoding the others. */
     public static String decodeLastSegment(Position position) {
         byte[] bytes = position.bytes();
@@ -114,11 +139,14 @@ public final class PositionCodec {
     private static String decodeSegment(Position position, int start, int end) {
         String segment = end < 0 ? null : readSegment(position.bytes(), start, end);
         if (segment == null) {
-            throw new ArcstoreException(
-                    ErrorCode.INVALID_COORDINATE,
-                    "position " + position + " has a malformed segment at offset " + start);
+            throw createMalformedError(position, start);
         }
         return segment;
+    }
+
+    private static ArcstoreException createMalformedError(Position position, int offset) {
+        return new ArcstoreException(
+                ErrorCode.INVALID_COORDINATE, "position " + position + " has a malformed segment at offset " + offset);
     }
 
     /** Returns null unless the bytes from {@code start} to {@code end} are the canonical encoding of a segment. */

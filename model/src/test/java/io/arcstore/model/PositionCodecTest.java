@@ -27,6 +27,7 @@ class PositionCodecTest extends ModelArbitraries {
         Position position = encodePath(coordinate.toString());
 
         assertThat(PositionCodec.decode(position)).isEqualTo(coordinate);
+        assertThat(PositionCodec.decodePath(position)).isEqualTo(coordinate.toString());
         assertThat(PositionCodec.decodeLastSegment(position))
                 .isEqualTo(coordinate.segments().get(coordinate.segments().size() - 1));
         assertThat(Interval.ALL.contains(position)).isTrue();

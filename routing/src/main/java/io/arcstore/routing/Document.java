@@ -10,6 +10,11 @@ public record Document(StoredDocument stored) {
         return PositionCodec.decode(stored.position());
     }
 
+    /** Returns the text of the coordinate, at a fraction of the cost of {@link #getCoordinate}. */
+    public String getPath() {
+        return PositionCodec.decodePath(stored.position());
+    }
+
     /** Returns the last segment of the coordinate, such as an order's id, at a fraction of the cost of all segments. */
     public String getLastSegment() {
         return PositionCodec.decodeLastSegment(stored.position());

@@ -21,8 +21,7 @@ final class JsonLines {
     static void writeRecord(OutputStream stream, Document document) {
         JsonWriter.writeObject(
                 stream,
-                writer -> writer.addString(
-                                "coordinate", document.getCoordinate().toString())
+                writer -> writer.addString("coordinate", document.getPath())
                         .addDocument("document", replaceLineBreaks(document.getJson())));
         try {
             stream.write('\n');

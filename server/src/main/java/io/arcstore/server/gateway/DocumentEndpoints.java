@@ -139,7 +139,7 @@ final class DocumentEndpoints {
         for (SubringResult subring : page.subrings()) {
             byteCount += ESTIMATED_ENVELOPE_BYTES;
             for (Document document : subring.documents()) {
-                byteCount += ESTIMATED_ENVELOPE_BYTES + document.getJson().length;
+                byteCount += ESTIMATED_ENVELOPE_BYTES + document.stored().getByteCount();
             }
         }
         return byteCount;

@@ -3,12 +3,13 @@ package io.arcstore.server.gateway;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.json.JsonWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -27,13 +28,14 @@ record Reply(
         String contentType,
         Map<String, String> headers,
         long estimatedBytes,
-        Supplier<byte[]> body) {
+        Supplier<ByteBuf> body) {
     static final String JSON_TYPE = "application/json";
 
     private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
 
     static Reply ofBytes(String contentType, byte[] bytes) {
-        return new Reply(HttpResponseStatus.OK, contentType, Map.of(), bytes.length, () -> bytes);
+        return new Reply(
+                HttpResponseStatus.OK, contentType, Map.of(), bytes.length, () -> Unpooled.wrappedBuffer(bytes));
     }
 
     static Reply ofJson(Consumer<JsonWriter> fields) {
@@ -42,9 +44,9 @@ record Reply(
 
     static Reply ofJson(long estimatedBytes, Consumer<JsonWriter> fields) {
         return new Reply(HttpResponseStatus.OK, JSON_TYPE, Map.of(), estimatedBytes, () -> {
-            ByteArrayOutputStream output = new ByteArrayOutputStream(Math.toIntExact(estimatedBytes));
-            JsonWriter.writeObject(output, fields);
-            return output.toByteArray();
+            ByteBuf output = Unpooled.buffer(Math.toIntExact(estimatedBytes));
+            JsonWriter.writeObject(new ByteBufOutputStream(output), fields);
+            return output;
         });
     }
 
@@ -82,12 +84,11 @@ record Reply(
     }
 
     FullHttpResponse renderResponse() {
-        byte[] bytes = body.get();
-        FullHttpResponse response =
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(bytes));
+        ByteBuf content = body.get();
+        FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
         response.headers()
                 .set("Content-Type", contentType)
-                .setInt("Content-Length", bytes.length)
+                .setInt("Content-Length", content.readableBytes())
                 .set("Cache-Control", "no-store")
                 .set("X-Content-Type-Options", "nosniff");
         headers.forEach(response.headers()::set);

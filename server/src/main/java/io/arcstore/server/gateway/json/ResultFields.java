@@ -19,7 +19,7 @@ public final class ResultFields {
     private ResultFields() {}
 
     public static void addDocument(JsonWriter writer, Document document) {
-        writer.addString("coordinate", document.getCoordinate().toString());
+        writer.addString("coordinate", document.getPath());
         Versions.addVersion(writer, document.getVersion()).addDocument("document", document.getJson());
     }
 
