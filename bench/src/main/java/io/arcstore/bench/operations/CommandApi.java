@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Runs one {@code arcstore} process per call, so each time includes the start of a JVM. */
 record CommandApi(Path clusterDirectory) implements JsonApi {
@@ -40,10 +39,9 @@ record CommandApi(Path clusterDirectory) implements JsonApi {
     }
 
     @Override
-    public byte[] fetchPage(String coordinate, @Nullable String cursor) throws IOException {
-        return cursor == null
-                ? runCommand(NO_INPUT, "read", "--json", coordinate)
-                : runCommand(NO_INPUT, "read", "--json", coordinate, "--cursor=" + cursor);
+    public long readSubtree(String coordinate) throws IOException {
+        return JsonApi.summarizePages(runCommand(NO_INPUT, "read", "--json", "--all", coordinate))
+                .documentCount();
     }
 
     void importRecords(byte[] records) throws IOException {

@@ -47,7 +47,18 @@ record HttpApi(ClusterFile cluster, HttpClient http) implements JsonApi {
     }
 
     @Override
-    public byte[] fetchPage(String coordinate, @Nullable String cursor) throws IOException {
+    public long readSubtree(String coordinate) throws IOException {
+        long documentCount = 0;
+        String cursor = null;
+        do {
+            PageSummary page = JsonApi.summarizePages(fetchPage(coordinate, cursor));
+            documentCount += page.documentCount();
+            cursor = page.cursor();
+        } while (cursor != null);
+        return documentCount;
+    }
+
+    private byte[] fetchPage(String coordinate, @Nullable String cursor) throws IOException {
         return sendRequest(
                 "POST",
                 "/v1/read",

@@ -9,6 +9,7 @@ import io.arcstore.routing.Subring;
 import io.arcstore.routing.SubringResult;
 import io.arcstore.server.gateway.json.ReadRequest;
 import io.arcstore.server.gateway.json.ResultFields;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -45,6 +46,11 @@ public final class ReadCommand extends ClientCommand {
     @Option(names = "--cursor", paramLabel = "CURSOR", description = "Without SUBRING: continue an earlier read.")
     private @Nullable String cursor;
 
+    @Option(
+            names = "--all",
+            description = "Without SUBRING: print every page, each from its own snapshot; with --json, one per line.")
+    private boolean readsAllPages;
+
     @Override
     void validateArguments() {
         // As a picocli converter, a failure would be reported as an unmatched argument, without its cause.
@@ -58,16 +64,26 @@ public final class ReadCommand extends ClientCommand {
         requireUsage(
                 subrings.isEmpty() || (cursor == null && limit == ReadRequest.DEFAULT_SUBTREE_LIMIT),
                 "with SUBRING, write PATH,limit=N,cursor=CURSOR instead of --limit and --cursor");
+        requireUsage(
+                !readsAllPages || (subrings.isEmpty() && limit > 0),
+                "--all takes neither SUBRING nor a --limit below 1");
     }
 
     @Override
-    int runCommand(ArcstoreClient client) {
-        Page page = client.read(
-                coordinate,
-                subrings.isEmpty()
-                        ? List.of(ReadRequest.selectSubtree().withLimit(limit).withCursor(cursor))
-                        : subrings);
-        output.printResult(writer -> ResultFields.addPage(writer, page), () -> formatPage(page));
+    int runCommand(ArcstoreClient client) throws IOException {
+        do {
+            Page page = client.read(
+                    coordinate,
+                    subrings.isEmpty()
+                            ? List.of(
+                                    ReadRequest.selectSubtree().withLimit(limit).withCursor(cursor))
+                            : subrings);
+            output.printResult(writer -> ResultFields.addPage(writer, page), () -> formatPage(page));
+            if (System.out.checkError()) {
+                throw new IOException("cannot write to standard output");
+            }
+            cursor = page.subrings().getFirst().cursor();
+        } while (readsAllPages && cursor != null);
         return ExitCode.OK;
     }
 
@@ -75,7 +91,7 @@ public final class ReadCommand extends ClientCommand {
         StringJoiner lines = new StringJoiner("\n");
         for (SubringResult subring : page.subrings()) {
             for (Document document : subring.documents()) {
-                lines.add(document.getCoordinate() + "\t" + document.getVersion() + "\t"
+                lines.add(document.getPath() + "\t" + document.getVersion() + "\t"
                         + new String(JsonLines.replaceLineBreaks(document.getJson()), UTF_8));
             }
             if (subring.cursor() != null) {

@@ -141,6 +141,11 @@ class InterfacesIT {
                 .isEqualTo(children);
         assertThat(runForJson("read", root, ",order=desc").findValuesAsString("coordinate"))
                 .isEqualTo(children.reversed());
+        assertThat(cluster.run("read", root, "--all", "--limit=1", "--json")
+                        .requireSuccess()
+                        .lines()
+                        .map(page -> JsonMapper.shared().readTree(page).findValuesAsString("coordinate")))
+                .isEqualTo(children.stream().map(List::of).toList());
         assertThat(cluster.run("export", "spellings")
                         .requireSuccess()
                         .lines()
