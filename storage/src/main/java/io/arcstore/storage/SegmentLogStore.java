@@ -1,6 +1,8 @@
 package io.arcstore.storage;
 
 import io.arcstore.node.port.LogStore;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -44,7 +46,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     private @Nullable SegmentWriter segment;
     private long committedRecordCount;
 
-    private record Group(List<byte[]> records, List<Runnable> callbacks) {}
+    private record Group(List<ByteBuf> records, List<Runnable> callbacks) {}
 
     SegmentLogStore(
             Path directory, long segmentBytes, SegmentFiles.ChannelOpener channelOpener, CallbackDispatcher dispatcher)
@@ -76,11 +78,11 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     }
 
     @Override
-    public synchronized void append(List<byte[]> records, Runnable onDurable) {
-        for (byte[] record : records) {
-            if (record.length > SegmentFormat.MAX_RECORD_BYTES) {
-                throw new IllegalArgumentException(
-                        "log record has " + record.length + " bytes; the limit is " + SegmentFormat.MAX_RECORD_BYTES);
+    public synchronized void append(List<ByteBuf> records, Runnable onDurable) {
+        for (ByteBuf record : records) {
+            if (record.readableBytes() > SegmentFormat.MAX_RECORD_BYTES) {
+                throw new IllegalArgumentException("log record has " + record.readableBytes() + " bytes; the limit is "
+                        + SegmentFormat.MAX_RECORD_BYTES);
             }
         }
         if (pendingGroup == null) {
@@ -134,7 +136,9 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         SegmentWriter current = Objects.requireNonNull(segment, "append was called before replay");
         if (!group.records().isEmpty()) {
             pacer.recordBatch(System.nanoTime(), group.records().size());
-            current.commitGroup(group.records());
+            current.commitGroup(group.records().stream()
+                    .map(record -> ByteBufUtil.getBytes(record, 0, record.readableBytes(), false))
+                    .toList());
             committedRecordCount += group.records().size();
         }
         dispatcher.dispatchCallback(() -> group.callbacks().forEach(Runnable::run));

@@ -1,6 +1,7 @@
 package io.arcstore.storage;
 
 import io.arcstore.node.port.StoreOperation.PutMetadata;
+import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ final class IdleStoreBenchmark {
         DataDirectory.Stores stores = directory.openStores(256 << 20, Runnable::run, Throwable::printStackTrace);
         CountDownLatch pendingWrites = new CountDownLatch(2);
         stores.log().replay(_ -> {});
-        stores.log().append(List.of(new byte[1000]), pendingWrites::countDown);
+        stores.log().append(List.of(Unpooled.wrappedBuffer(new byte[1000])), pendingWrites::countDown);
         stores.documents().write(List.of(new PutMetadata(new byte[1], new byte[1000])), pendingWrites::countDown);
         pendingWrites.await();
         return directory;

@@ -1,6 +1,7 @@
 package io.arcstore.storage;
 
 import io.arcstore.node.port.LogStore;
+import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -43,7 +44,7 @@ final class LogBenchmark {
             int appendIndex = index;
             long scheduledNanos = startNanos + index * 1_000_000_000L / appendsPerSecond;
             LockSupport.parkNanos(scheduledNanos - System.nanoTime());
-            log.append(records, () -> {
+            log.append(records.stream().map(Unpooled::wrappedBuffer).toList(), () -> {
                 latencyNanos[appendIndex] = System.nanoTime() - scheduledNanos;
                 pendingAppends.countDown();
             });

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.node.port.StoreOperation.PutMetadata;
+import io.netty.buffer.Unpooled;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -82,7 +83,7 @@ class ProcessCrashTest {
                 window.acquire();
                 byte[] record = ByteBuffer.allocate(RECORD_BYTES).putLong(count).array();
                 long loggedCount = count;
-                stores.log().append(List.of(record), () -> {
+                stores.log().append(List.of(Unpooled.wrappedBuffer(record)), () -> {
                     System.out.println(loggedCount);
                     window.release();
                 });

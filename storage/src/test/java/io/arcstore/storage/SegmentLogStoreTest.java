@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.node.port.LogStore;
 import io.arcstore.node.port.LogStoreContract;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -180,7 +181,7 @@ class SegmentLogStoreTest extends LogStoreContract {
         List<String> records = writeOneGroupPerRecord(1);
         lastChannel.close();
         List<String> completed = new ArrayList<>();
-        log.append(List.of(new byte[1]), () -> completed.add("failed append"));
+        log.append(List.of(Unpooled.wrappedBuffer(new byte[1])), () -> completed.add("failed append"));
         assertThat(loop.awaitFatalError()).isInstanceOf(IOException.class);
         log.append(List.of(), () -> completed.add("later append"));
         crashLog();

@@ -1,5 +1,6 @@
 package io.arcstore.node.port;
 
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -11,8 +12,11 @@ public interface LogStore {
     /** Passes each stored record to {@code consumer}, oldest first. It is called once, before any other method. */
     void replay(Consumer<byte[]> consumer);
 
-    /** Appends {@code records}. Callbacks run in append order, once these and all earlier records are durable. */
-    void append(List<byte[]> records, Runnable onDurable);
+    /**
+     * Appends {@code records}, which are heap buffers that the caller no longer uses. Callbacks run in append order, once
+     * these and all earlier records are durable.
+     */
+    void append(List<ByteBuf> records, Runnable onDurable);
 
     /** Returns a marker that separates the records appended so far from later ones. */
     long createMarker();

@@ -8,6 +8,7 @@ import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -36,7 +37,7 @@ public final class SharedLog {
     private final DeferredTask flushTask;
     private final long maxUnsyncedBytes;
     private final Deque<Long> appendStartNanos = new ArrayDeque<>();
-    private List<byte[]> records = new ArrayList<>();
+    private List<ByteBuf> records = new ArrayList<>();
     private List<Runnable> callbacks = new ArrayList<>();
     private long appendedBytes;
     private long syncedBytes;
@@ -72,9 +73,9 @@ public final class SharedLog {
     }
 
     public void append(long arcId, LogSlice slice, Runnable onDurable) {
-        byte[] record = CODEC.encode(new LogRecord(arcId, slice));
-        bytesSinceCheckpoint += record.length;
-        appendedBytes += record.length;
+        ByteBuf record = CODEC.encodeShared(new LogRecord(arcId, slice));
+        bytesSinceCheckpoint += record.readableBytes();
+        appendedBytes += record.readableBytes();
         records.add(record);
         callbacks.add(onDurable);
         flushTask.request();

@@ -3,6 +3,7 @@ package io.arcstore.node.port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,7 +31,9 @@ public abstract class LogStoreContract extends StoreContract<LogStore> {
         List<Integer> completed = new ArrayList<>();
         for (int index = 0; index < 500; index++) {
             int appendIndex = index;
-            log.append(index % 7 == 0 ? List.of() : List.of(new byte[index]), () -> completed.add(appendIndex));
+            log.append(
+                    index % 7 == 0 ? List.of() : List.of(Unpooled.wrappedBuffer(new byte[index])),
+                    () -> completed.add(appendIndex));
         }
         assertThat(completed).isEmpty();
         runUntil(() -> completed.size() == 500);
@@ -42,7 +45,8 @@ public abstract class LogStoreContract extends StoreContract<LogStore> {
         restartAndReplay();
         List<String> records = createRecords(200);
         appendDurably(records.subList(0, 50));
-        records.subList(50, 200).forEach(record -> log.append(List.of(record.getBytes(UTF_8)), () -> {}));
+        records.subList(50, 200)
+                .forEach(record -> log.append(List.of(Unpooled.wrappedBuffer(record.getBytes(UTF_8))), () -> {}));
         List<String> replayed = restartAndReplay();
         assertThat(replayed).hasSizeGreaterThanOrEqualTo(50).isEqualTo(records.subList(0, replayed.size()));
     }
@@ -68,8 +72,11 @@ public abstract class LogStoreContract extends StoreContract<LogStore> {
     }
 
     protected final void appendDurably(List<String> records) {
-        awaitCallback(callback ->
-                log.append(records.stream().map(text -> text.getBytes(UTF_8)).toList(), callback));
+        awaitCallback(callback -> log.append(
+                records.stream()
+                        .map(text -> Unpooled.wrappedBuffer(text.getBytes(UTF_8)))
+                        .toList(),
+                callback));
     }
 
     protected static List<String> createRecords(int count) {

@@ -20,10 +20,10 @@ import java.util.Objects;
  * unmodifiable lists and values that do not refer to the input.
  */
 public final class Codec<T> {
-    private static final int INITIAL_SCRATCH_BYTES = 4 << 10;
+    private static final int MIN_SHARED_BYTES = 4 << 10;
     private static final int MAX_RETAINED_SCRATCH_BYTES = 1 << 20;
-    private static final ThreadLocal<ByteBuf> SCRATCH =
-            ThreadLocal.withInitial(() -> Unpooled.buffer(INITIAL_SCRATCH_BYTES));
+    private static final ThreadLocal<GatheringBuffer> SCRATCH =
+            ThreadLocal.withInitial(() -> new GatheringBuffer(MIN_SHARED_BYTES));
 
     private final Class<T> type;
     private final int maxElementCount;
@@ -46,12 +46,28 @@ public final class Codec<T> {
     }
 
     public byte[] encode(T value) {
-        ByteBuf scratch = SCRATCH.get().clear();
-        write(value, scratch);
-        if (scratch.capacity() > MAX_RETAINED_SCRATCH_BYTES) {
-            SCRATCH.remove();
+        return ByteBufUtil.getBytes(writeScratch(value).getContent());
+    }
+
+    /** Returns a heap buffer that refers to the large arrays of {@code value} instead of copying them. */
+    public ByteBuf encodeShared(T value) {
+        GatheringBuffer scratch = writeScratch(value);
+        return scratch.getSharedBytes() > 0
+                ? scratch.getContent()
+                : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(scratch));
+    }
+
+    /** The next call of this thread overwrites the result, unless that has shared bytes. */
+    private GatheringBuffer writeScratch(T value) {
+        GatheringBuffer scratch = SCRATCH.get();
+        try {
+            write(value, scratch.clear());
+            return scratch;
+        } finally {
+            if (scratch.getSharedBytes() > 0 || scratch.capacity() > MAX_RETAINED_SCRATCH_BYTES) {
+                SCRATCH.remove();
+            }
         }
-        return ByteBufUtil.getBytes(scratch);
     }
 
     /** Decodes a value that fills {@code bytes}. */

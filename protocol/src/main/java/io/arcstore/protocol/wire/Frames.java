@@ -38,7 +38,10 @@ public final class Frames {
 
     private Frames() {}
 
-    /** Appends a whole frame to {@code output}. Its body is read with {@link Codec#readWhole}. */
+    /**
+     * Appends a whole frame to {@code output}. Its body is read with {@link Codec#readWhole}. A {@link GatheringBuffer}
+     * takes only one frame.
+     */
     public static <T> void writeFrame(Codec<T> codec, T value, ByteBuf output) {
         int start = beginFrame(output);
         codec.write(value, output);
@@ -76,6 +79,7 @@ public final class Frames {
     }
 
     private static void endFrame(int start, ByteBuf output) {
-        output.setInt(start, output.writerIndex() - start - LENGTH_BYTES);
+        int sharedBytes = output instanceof GatheringBuffer gathering ? gathering.getSharedBytes() : 0;
+        output.setInt(start, output.writerIndex() + sharedBytes - start - LENGTH_BYTES);
     }
 }

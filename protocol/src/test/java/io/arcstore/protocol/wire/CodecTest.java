@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,8 @@ class CodecTest {
     private static final int SEED_COUNT = 500;
 
     record Scalar(long value) {}
+
+    record Blobs(List<byte[]> values) {}
 
     record Boxes(List<Long> longs, @Nullable Integer count, List<@Nullable Double> weights, Boolean flag) {}
 
@@ -60,6 +63,27 @@ class CodecTest {
                     .usingRecursiveComparison()
                     .isEqualTo(value);
         }
+    }
+
+    @Test
+    void sharedArraysKeepTheirOffsetsWhileOtherValuesAreEncoded() {
+        Codec<Blobs> codec = Codec.of(Blobs.class);
+        Random random = new Random(1);
+        Blobs blobs = new Blobs(
+                Stream.of(5000, 0, 4095, 4096, 70_000, 3, 9000).map(byte[]::new).toList());
+        blobs.values().forEach(random::nextBytes);
+        ByteBuf expectedFrame = Unpooled.buffer();
+        Frames.writeFrame(codec, blobs, expectedFrame);
+
+        GatheringBuffer frame = new GatheringBuffer(512);
+        Frames.writeFrame(codec, blobs, frame);
+        ByteBuf body = codec.encodeShared(blobs);
+        ByteBuf smallBody = codec.encodeShared(new Blobs(List.of(new byte[] {7})));
+
+        assertThat(codec.encode(new Blobs(List.of()))).containsExactly(1);
+        assertThat(codec.readWhole(smallBody).values()).containsExactly(new byte[] {7});
+        assertThat(frame.getContent()).isEqualTo(expectedFrame);
+        assertThat(body).isEqualTo(expectedFrame.skipBytes(Frames.LENGTH_BYTES));
     }
 
     @Test

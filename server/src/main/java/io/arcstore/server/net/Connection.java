@@ -1,9 +1,11 @@
 package io.arcstore.server.net;
 
 import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.GatheringBuffer;
 import io.arcstore.protocol.wire.MalformedMessageException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -32,6 +34,14 @@ final class Connection extends ByteToMessageDecoder {
 
     private static final int EARLY_FLUSH_BYTES = 3 * OUTPUT_BUFFER_BYTES;
 
+    /**
+     * The allocator pools no larger buffer, and the page faults of a new one cost several times its copy. A frame that
+     * exceeds this stays on the heap, and one iteration sends this much of it.
+     */
+    private static final int MAX_DIRECT_BUFFER_BYTES = 1 << 20;
+
+    private static final int MIN_SHARED_BYTES = 512;
+
     private final ConnectionSet connections;
     private final NodeLoop loop;
     private final Queue<ByteBuf> fullBuffers = new ArrayDeque<>();
@@ -39,6 +49,7 @@ final class Connection extends ByteToMessageDecoder {
     private ByteBudget outputBudget;
     private @Nullable SocketChannel channel;
     private @Nullable ByteBuf openBuffer;
+    private @Nullable ByteBuf largeInputFrame;
     private long unsentBytes;
     private long blockedBytes;
     private int bytesToSkip;
@@ -48,7 +59,7 @@ final class Connection extends ByteToMessageDecoder {
     private int outputTicks;
     private boolean isReadingAllowed = true;
     private boolean isEstablished;
-    private boolean isReceivingLargeFrame;
+    private boolean isWritingSlice;
     private boolean isFlushRequested;
     private boolean isInputDiscarded;
     private boolean isClosed;
@@ -92,17 +103,31 @@ final class Connection extends ByteToMessageDecoder {
         return blockedBytes;
     }
 
-    /** Lets {@code frameWriter} append whole frames, which are sent at the end of this iteration. */
+    /** Lets {@code frameWriter} append one frame, which is sent at the end of this iteration. It may be called twice. */
     void send(Consumer<ByteBuf> frameWriter) {
         if (isClosed) {
             return;
         }
         ByteBuf buffer = openBuffer;
         if (buffer == null) {
-            buffer = ByteBufAllocator.DEFAULT.directBuffer(OUTPUT_BUFFER_BYTES << Math.min(fullBuffers.size(), 2));
+            buffer = ByteBufAllocator.DEFAULT.directBuffer(
+                    OUTPUT_BUFFER_BYTES << Math.min(fullBuffers.size(), 2), MAX_DIRECT_BUFFER_BYTES);
             openBuffer = buffer;
         }
-        frameWriter.accept(buffer);
+        int frameStart = buffer.writerIndex();
+        try {
+            frameWriter.accept(buffer);
+        } catch (IndexOutOfBoundsException overflow) {
+            buffer.writerIndex(frameStart);
+            queueOpenBuffer();
+            GatheringBuffer frame = new GatheringBuffer(MIN_SHARED_BYTES);
+            frameWriter.accept(frame);
+            ByteBuf content = frame.getContent();
+            while (content.isReadable()) {
+                queueBuffer(content.readRetainedSlice(Math.min(content.readableBytes(), MAX_DIRECT_BUFFER_BYTES)));
+            }
+            content.release();
+        }
         if (buffer.writableBytes() < OUTPUT_BUFFER_BYTES / 2 || buffer.capacity() > 4 * OUTPUT_BUFFER_BYTES) {
             queueOpenBuffer();
         }
@@ -129,18 +154,28 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void writeFullBuffers(SocketChannel socket) {
-        while (!fullBuffers.isEmpty()) {
+        while (!fullBuffers.isEmpty() && !isWritingSlice) {
             ByteBuf buffer = fullBuffers.remove();
             int capacity = buffer.capacity();
+            boolean isSlice = !buffer.isDirect();
+            isWritingSlice = isSlice;
             var _ = socket.write(buffer).addListener(_ -> {
                 outputTicks = 0;
                 blockedBytes = Math.max(0, blockedBytes - capacity);
                 addUnsentBytes(-capacity);
+                if (isSlice) {
+                    loop.schedule(0, this::writeNextSlice);
+                }
             });
         }
         socket.flush();
         blockedBytes = unsentBytes;
         session.onUnsentBytesChanged();
+    }
+
+    private void writeNextSlice() {
+        isWritingSlice = false;
+        flush();
     }
 
     void setReading(boolean isAllowed) {
@@ -198,7 +233,7 @@ final class Connection extends ByteToMessageDecoder {
                 outputBudget.isExhausted() ? 1 + blockedBytes / MIN_OUTPUT_BYTES_PER_TICK : TRANSFER_TIMEOUT_TICKS;
         if (!isEstablished && ++handshakeTicks > HANDSHAKE_TIMEOUT_TICKS) {
             closeWithWarning("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
-        } else if (isReceivingLargeFrame && ++inputTicks > TRANSFER_TIMEOUT_TICKS) {
+        } else if (largeInputFrame != null && ++inputTicks > TRANSFER_TIMEOUT_TICKS) {
             closeWithWarning("a frame was incomplete for " + TRANSFER_TIMEOUT_TICKS + " s");
         } else if (unsentBytes > 0 && ++outputTicks > outputTimeoutTicks) {
             closeWithWarning(unsentBytes + " bytes of output were not read for " + outputTimeoutTicks + " s");
@@ -209,9 +244,13 @@ final class Connection extends ByteToMessageDecoder {
         ByteBuf buffer = openBuffer;
         if (buffer != null) {
             openBuffer = null;
-            fullBuffers.add(buffer);
-            addUnsentBytes(buffer.capacity());
+            queueBuffer(buffer);
         }
+    }
+
+    private void queueBuffer(ByteBuf buffer) {
+        fullBuffers.add(buffer);
+        addUnsentBytes(buffer.capacity());
     }
 
     private void addUnsentBytes(long delta) {
@@ -262,9 +301,13 @@ final class Connection extends ByteToMessageDecoder {
             int count = Math.min(bytesToSkip, input.readableBytes());
             input.skipBytes(count);
             bytesToSkip -= count;
-        } else if (input.readableBytes() >= Frames.LENGTH_BYTES) {
+        } else {
             try {
-                readFrame(input);
+                if (largeInputFrame != null) {
+                    continueLargeFrame(largeInputFrame, input);
+                } else if (input.readableBytes() >= Frames.LENGTH_BYTES) {
+                    readFrame(input);
+                }
             } catch (MalformedMessageException e) {
                 closeWithWarning("malformed frame: " + e.getMessage());
             }
@@ -278,23 +321,34 @@ final class Connection extends ByteToMessageDecoder {
         }
         int bodyLength = (int) length;
         int availableBytes = input.readableBytes() - Frames.LENGTH_BYTES;
-        if (bodyLength > LARGE_FRAME_BYTES && !isReceivingLargeFrame && availableBytes >= FRAME_PREFIX_BYTES) {
-            ByteBuf prefix = input.slice(input.readerIndex() + Frames.LENGTH_BYTES, FRAME_PREFIX_BYTES);
-            if (!session.admitLargeFrame(bodyLength, prefix)) {
-                input.skipBytes(Frames.LENGTH_BYTES);
+        if (bodyLength <= LARGE_FRAME_BYTES) {
+            if (availableBytes >= bodyLength) {
+                deliverFrame(input.skipBytes(Frames.LENGTH_BYTES).readSlice(bodyLength));
+            }
+        } else if (availableBytes >= FRAME_PREFIX_BYTES) {
+            input.skipBytes(Frames.LENGTH_BYTES);
+            if (session.admitLargeFrame(bodyLength, input.slice(input.readerIndex(), FRAME_PREFIX_BYTES))) {
+                largeInputFrame = Unpooled.wrappedBuffer(new byte[bodyLength]).clear();
+                inputTicks = 0;
+            } else {
                 bytesToSkip = bodyLength;
-                return;
             }
-            isReceivingLargeFrame = true;
-            inputTicks = 0;
         }
-        if (availableBytes >= bodyLength) {
-            isReceivingLargeFrame = false;
-            loop.getEventLoop().countFrame();
-            if (++iterationFrameCount == session.getMaxFramesPerIteration()) {
-                updateAutoRead();
-            }
-            session.onFrame(input.skipBytes(Frames.LENGTH_BYTES).readSlice(bodyLength));
+    }
+
+    private void continueLargeFrame(ByteBuf body, ByteBuf input) {
+        body.writeBytes(input, Math.min(input.readableBytes(), body.writableBytes()));
+        if (!body.isWritable()) {
+            largeInputFrame = null;
+            deliverFrame(body);
         }
+    }
+
+    private void deliverFrame(ByteBuf body) {
+        loop.getEventLoop().countFrame();
+        if (++iterationFrameCount == session.getMaxFramesPerIteration()) {
+            updateAutoRead();
+        }
+        session.onFrame(body);
     }
 }

@@ -38,6 +38,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -57,7 +58,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Drives one node in this process over raw sockets, with input that the client never sends. */
 @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeNetworkTest {
-    private static final byte[] LARGE_DOCUMENT = ('"' + "x".repeat(1 << 20) + '"').getBytes(StandardCharsets.UTF_8);
+    /** Below 1 MiB, so that a reply with it is held in direct memory. */
+    private static final byte[] LARGE_DOCUMENT = ('"' + "x".repeat(1_040_000) + '"').getBytes(StandardCharsets.UTF_8);
 
     private final List<Socket> sockets = new ArrayList<>();
     private String address;
@@ -198,6 +200,25 @@ class NodeNetworkTest {
                     .matches(response -> response instanceof Response.ReadResult
                             || (response instanceof Response.Refusal refusal
                                     && refusal.code() == ErrorCode.OVERLOADED));
+        }
+    }
+
+    @Test
+    void repliesThatAreSentInSlicesStayIntactAmongSmallOnes() {
+        initializeCluster();
+        List<byte[]> documents = IntStream.of(500_000, 1, 300_000, 100)
+                .mapToObj(count ->
+                        Arrays.toString(IntStream.range(0, count).toArray()).getBytes(StandardCharsets.UTF_8))
+                .toList();
+        documents.forEach(json -> client.put("users/" + json.length, json));
+
+        var replies = documents.stream()
+                .map(json -> client.getAsync("users/" + json.length))
+                .toList();
+
+        for (int index = 0; index < documents.size(); index++) {
+            assertThat(Arrays.mismatch(replies.get(index).join().orElseThrow().getJson(), documents.get(index)))
+                    .isEqualTo(-1);
         }
     }
 

@@ -1,6 +1,8 @@
 package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.node.port.LogStore;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,8 +26,8 @@ public final class SimulatedLogStore implements LogStore {
     }
 
     @Override
-    public void append(List<byte[]> newRecords, Runnable onDurable) {
-        records.addAll(newRecords);
+    public void append(List<ByteBuf> newRecords, Runnable onDurable) {
+        newRecords.forEach(record -> records.add(ByteBufUtil.getBytes(record)));
         int recordCount = records.size();
         disk.completeLogSync(() -> {
             durableCount = recordCount;
