@@ -36,6 +36,7 @@ import io.arcstore.node.topology.TopologyService;
 import io.arcstore.node.write.WriteService;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.EncodedReport;
 import io.arcstore.protocol.NodeHealth;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
@@ -156,9 +157,7 @@ public final class Node implements NodeEndpoint {
 
     @Override
     public void onRequest(Request request, Consumer<Response> responder) {
-        if (!(request instanceof Request.GetNodeStatus
-                || request instanceof Request.GetTopology
-                || request instanceof Request.RelayReports)) {
+        if (isActivity(request)) {
             activity.recordActivity();
         }
         switch (request) {
@@ -246,6 +245,11 @@ public final class Node implements NodeEndpoint {
         awaitHandover(context.getNanos() + STOP_TIMEOUT_NANOS, onStopped);
     }
 
+    /** Runs {@code listener} after each later adoption of a topology. */
+    public void addTopologyListener(Runnable listener) {
+        context.topology().addListener(_ -> listener.run());
+    }
+
     /** Returns the replicas, for inspection by the simulator. */
     public ReplicaSet getReplicas() {
         return replicas;
@@ -254,6 +258,16 @@ public final class Node implements NodeEndpoint {
     /** Returns the host of the controller, through which the simulator commits its own orders. */
     public ControllerHost getControllerHost() {
         return controller;
+    }
+
+    /** Monitoring and periodic reports would keep a node active forever. */
+    private static boolean isActivity(Request request) {
+        if (request instanceof ControllerRequest.SubmitReports batch) {
+            return !batch.reports().stream().allMatch(EncodedReport::isPeriodic);
+        }
+        return !(request instanceof Request.GetNodeStatus
+                || request instanceof Request.GetTopology
+                || request instanceof Request.RelayReports);
     }
 
     private void onRead(Request.Read read, @Nullable String clientWitnessId, Consumer<Response> responder) {

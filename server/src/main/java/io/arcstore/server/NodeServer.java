@@ -15,7 +15,6 @@ import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
 /** One start of a node: it connects a {@link Node} to its stores, its sockets and its event loop. */
 final class NodeServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
-    private static final long REMOVAL_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final NodeConfiguration configuration;
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
@@ -76,6 +74,7 @@ final class NodeServer implements AutoCloseable {
         node = new Node(configuration.member().id(), NodeOptions.createDefault(configuration.heapBytes()), ports);
         network.attachNode(node);
         node.start();
+        node.addTopologyListener(() -> loop.defer(this::stopIfRemoved));
         Topology topology = node.getTopology();
         if (topology != null) {
             joiner.checkIdentity(topology);
@@ -93,8 +92,6 @@ final class NodeServer implements AutoCloseable {
                     "This node was removed from the cluster and stops. Delete {} to free its space.",
                     configuration.dataDirectory());
             requestStop();
-        } else {
-            loop.schedule(REMOVAL_CHECK_NANOS, this::stopIfRemoved);
         }
     }
 

@@ -65,7 +65,7 @@ final class PlanPreviews {
                 draft.getBase().apply(draft.toDelta()),
                 reports,
                 change instanceof ReplaceNode replacement ? List.of(replacement) : List.of());
-        host.compute(() -> createPreview(draft.getBase().getEpoch(), task.computePlan()), responder::accept);
+        host.compute(() -> createPreview(draft.getBase().getEpoch(), task.computePlan(null)), responder::accept);
     }
 
     private static PlanPreview createPreview(long epoch, PlanTask.Result result) {
@@ -75,7 +75,7 @@ final class PlanPreviews {
         long storedBytes = 0;
         for (Placement row : result.topology().getPlacements()) {
             long arcId = row.arc().id();
-            ArcLoad load = result.loads().get(arcId);
+            ArcLoad load = result.input().loads().get(arcId);
             Usage usage = load == null || arcId == Arc.CONTROLLER_ID ? Usage.ZERO : load.usage();
             List<String> owners = row.arc().owners();
             List<String> targets = plannedOwners.getOrDefault(arcId, row.getTargetOwners());

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of the planner. The constructor copies the reports on the event loop. Everything that takes longer happens in
@@ -42,7 +43,8 @@ final class PlanTask {
         }
     }
 
-    Result computePlan() {
+    /** Reuses the plan of {@code previous} if its inputs are equal, as they are in an idle cluster. */
+    Result computePlan(@Nullable Result previous) {
         Map<Long, ArcLoad> loads = new HashMap<>();
         int exactCount = 0;
         for (ReportTable.ArcEntry entry : arcEntries) {
@@ -59,10 +61,15 @@ final class PlanTask {
                 topology.getCluster().isRebalancing() || !topology.getCluster().isDraining();
         PlanInput input =
                 new PlanInput(loads, failedNodeIds, unreachableNodeIds, findSuccessors(), isRebalancingAllowed);
+        Plan plan = previous != null
+                        && previous.topology().getEpoch() == topology.getEpoch()
+                        && previous.input().equals(input)
+                ? previous.plan()
+                : Planner.plan(topology, input);
         return new Result(
                 topology,
-                loads,
-                Planner.plan(topology, input),
+                input,
+                plan,
                 exactCount == topology.getPlacements().size(),
                 topology.getPlacements().stream().anyMatch(Placement::isChanging));
     }
@@ -87,6 +94,5 @@ final class PlanTask {
      * @param areSizesExact whether every arc has reported its measured size and none is about to split
      * @param hasPendingOrders whether {@code topology} has a move or a split in progress
      */
-    record Result(
-            Topology topology, Map<Long, ArcLoad> loads, Plan plan, boolean areSizesExact, boolean hasPendingOrders) {}
+    record Result(Topology topology, PlanInput input, Plan plan, boolean areSizesExact, boolean hasPendingOrders) {}
 }

@@ -40,6 +40,7 @@ final class Rebalancer {
     private final List<ControllerRequest.ReplaceNode> replacements = new ArrayList<>();
 
     private @Nullable PlanOrders orders;
+    private PlanTask.@Nullable Result lastResult;
     private boolean isPlanning;
     private long nextPlanNanos;
     private long lastBalancedNanos;
@@ -75,7 +76,10 @@ final class Rebalancer {
         } else if (!isPlanning && getNanos() - nextPlanNanos >= 0 && reports.isEveryMemberKnown(0)) {
             isPlanning = true;
             long startNanos = getNanos();
-            host.compute(new PlanTask(draft.getBase(), reports, replacements)::computePlan, result -> {
+            PlanTask task = new PlanTask(draft.getBase(), reports, replacements);
+            PlanTask.Result previous = lastResult;
+            host.compute(() -> task.computePlan(previous), result -> {
+                lastResult = result;
                 isPlanning = false;
                 delayNextPlan(result.topology().getCluster(), getNanos() - startNanos);
                 acceptPlan(result);

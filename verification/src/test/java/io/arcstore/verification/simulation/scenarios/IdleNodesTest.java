@@ -20,11 +20,13 @@ class IdleNodesTest extends Scenario {
         cluster.runFor(2 * DEMOTION_NANOS);
     }
 
-    @Test
-    void idleNodeSendsEachPeerOneHeartbeatInThreeSeconds() {
+    /** Node n6 leads the controller, and so receives reports all the time. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n2", "n6"})
+    void idleNodeSendsEachPeerOneHeartbeatInThreeSeconds(String nodeId) {
         cluster.getNetwork()
                 .addObserver(envelope -> heartbeatCount +=
-                        envelope.senderId().equals("n2") && envelope.carries(PeerMessage.Heartbeat.class) ? 1 : 0);
+                        envelope.senderId().equals(nodeId) && envelope.carries(PeerMessage.Heartbeat.class) ? 1 : 0);
 
         cluster.runFor(6 * SECOND);
 
