@@ -6,6 +6,7 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.EncodedReport;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ public final class ReportRelay {
     /** The same if an ancestor fails too. The controller is then probably down, and refusals would send every node to it. */
     private static final long OUTAGE_REFUSAL_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** So many periodic reports of one node without a batch in between mean that the timers of this relay have stopped. */
+    private static final int STALLED_REPORT_COUNT = 3;
+
     /** How much the failure of one relay can delay a report. */
     static final long MAX_DELAY_PER_RELAY_NANOS = REFUSAL_DELAY_NANOS + TIMEOUT_NANOS;
 
@@ -40,6 +44,9 @@ public final class ReportRelay {
     private final Map<ReportKey, QueuedReport> queue = new LinkedHashMap<>();
     /** The last error of each bypassed ancestor. */
     private final Map<String, ErrorCode> bypassedAncestors = new TreeMap<>();
+
+    /** The periodic reports of each node since a batch was last due. */
+    private final Map<String, Integer> periodicReportCounts = new HashMap<>();
 
     private boolean isSending;
     private boolean isBatchDue;
@@ -61,12 +68,12 @@ public final class ReportRelay {
 
     /** Answers a {@link Request.RelayReports}. */
     public Response acceptReports(List<EncodedReport> reports) {
-        long refusalDelayNanos = bypassedAncestors.containsValue(ErrorCode.UNAVAILABLE)
-                ? OUTAGE_REFUSAL_DELAY_NANOS
-                : REFUSAL_DELAY_NANOS;
-        if (firstFailureNanos != null && getNanos() - firstFailureNanos >= refusalDelayNanos) {
+        reports.stream()
+                .filter(EncodedReport::isPeriodic)
+                .forEach(report -> periodicReportCounts.merge(report.nodeId(), 1, Integer::sum));
+        if (isStalled()) {
             return Response.Refusal.of(
-                    ErrorCode.UNAVAILABLE, "node " + host.getNodeId() + " cannot reach the controller");
+                    ErrorCode.UNAVAILABLE, "node " + host.getNodeId() + " cannot deliver reports to the controller");
         }
         for (EncodedReport report : reports) {
             enqueueReport(report);
@@ -91,6 +98,14 @@ public final class ReportRelay {
         }
     }
 
+    private boolean isStalled() {
+        long refusalDelayNanos = bypassedAncestors.containsValue(ErrorCode.UNAVAILABLE)
+                ? OUTAGE_REFUSAL_DELAY_NANOS
+                : REFUSAL_DELAY_NANOS;
+        return (firstFailureNanos != null && getNanos() - firstFailureNanos >= refusalDelayNanos)
+                || periodicReportCounts.values().stream().anyMatch(count -> count >= STALLED_REPORT_COUNT);
+    }
+
     private void enqueueReport(EncodedReport report) {
         ReportKey key = new ReportKey(report.nodeId(), report.isPeriodic());
         queue.remove(key);
@@ -98,6 +113,7 @@ public final class ReportRelay {
     }
 
     private void sendBatch() {
+        periodicReportCounts.clear();
         isBatchDue = isSending;
         long nowNanos = getNanos();
         long maxAgeNanos = StatusReporter.getMaxReportAgeNanos(host);

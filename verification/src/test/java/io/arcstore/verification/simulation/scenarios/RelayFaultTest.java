@@ -95,6 +95,17 @@ class RelayFaultTest extends Scenario {
     }
 
     @Test
+    void drainAndResumeSucceedWhileARelayAnswersButHasNoTimers() {
+        enableUntilHealed(getLoop(topId)::setClockFrozen);
+        long startNanos = getNanos();
+
+        operator.awaitDrain(List.of(relayIds.getFirst()));
+
+        assertThat(getNanos() - startNanos).isLessThan(5 * SECOND);
+        operator.awaitResume();
+    }
+
+    @Test
     void delayedAnswerToAnEarlierPollDoesNotPassAResume() {
         operator.awaitDrain(List.of(leafId));
         MessageHold hold = holdMessages(
