@@ -6,7 +6,6 @@ import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.WorkingSet;
 import io.arcstore.node.store.BufferedStore;
-import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftLog;
 import java.util.ArrayList;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * loop if the cache lacks them. Nothing else writes to the arc meanwhile, so they are still current afterwards.
  */
 final class Applier {
-    private static final Codec<Command> CODEC = Codec.of(Command.class);
+
     private static final int MAX_RUN_BYTES = 1 << 20;
 
     /** A long backlog refills the store as soon as it has room, so it must leave a part to the other replicas. */
@@ -35,10 +34,6 @@ final class Applier {
         this.replica = replica;
         this.machine = machine;
         this.store = store;
-    }
-
-    static byte[] encodeCommand(Command command) {
-        return CODEC.encode(command);
     }
 
     void applyCommitted() {
@@ -89,7 +84,7 @@ final class Applier {
                 index <= log.getCommitIndex() && log.getByteCount(appliedIndex, index - 1) < MAX_RUN_BYTES;
                 index++) {
             Entry entry = log.getEntry(index);
-            Command command = entry.command().length == 0 ? null : CODEC.decode(entry.command());
+            Command command = entry.command().length == 0 ? null : Command.CODEC.decode(entry.command());
             boolean isWrite = command instanceof Command.ApplyWrite;
             if (isWrite || run.isEmpty()) {
                 run.add(new DecodedEntry(entry, command));

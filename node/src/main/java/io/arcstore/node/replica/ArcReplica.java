@@ -132,8 +132,12 @@ public final class ArcReplica {
 
     /** Proposes a command, which {@link Replica#canPropose} must allow. {@code callback} runs exactly once. */
     public void propose(long rootHash, Command command, Consumer<Outcome> callback) {
+        proposeEncoded(rootHash, Command.CODEC.encode(command), callback);
+    }
+
+    public void proposeEncoded(long rootHash, byte[] command, Consumer<Outcome> callback) {
         trackLeadership();
-        proposals.add(raft.propose(rootHash, Applier.encodeCommand(command)), raft.getTerm(), callback);
+        proposals.add(raft.propose(rootHash, command), raft.getTerm(), callback);
         markDirty();
     }
 

@@ -10,11 +10,14 @@ import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.TransactionId;
 import io.arcstore.protocol.Vote;
+import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Voter;
 import java.util.List;
 
 /** The content of a log entry. */
 public sealed interface Command {
+    Codec<Command> CODEC = Codec.of(Command.class);
+
     /**
      * A write of a client that lies in one arc.
      *

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the writes of clients to the log of their arc, and answers with what the state machine decided.
@@ -75,7 +76,7 @@ public final class WriteService {
         RootDepths rootDepths = context.topology().get().getSettings().rootDepths();
         PendingWrite pending = new PendingWrite(replica, write, responder);
         if (WriteValidator.isLarge(write)) {
-            context.store().computeOffLoop(() -> WriteValidator.findRefusal(write, rootDepths), pending::onValidated);
+            pending.prepareOffLoop(rootDepths);
         } else {
             pending.onValidated(WriteValidator.findRefusal(write, rootDepths));
         }
@@ -89,10 +90,28 @@ public final class WriteService {
         /** Above 0, this attempt may be in a transaction, so no refusal may claim that it had no effect. */
         private int proposalCount;
 
+        private byte @Nullable [] encodedCommand;
+
         PendingWrite(ArcReplica replica, Request.Write write, Consumer<Response> responder) {
             this.replica = replica;
             this.write = write;
             this.responder = responder;
+        }
+
+        /** Validates a large write and encodes its command on a worker thread. */
+        void prepareOffLoop(RootDepths rootDepths) {
+            Command command = createCommand(write);
+            context.store()
+                    .computeOffLoop(
+                            () -> {
+                                encodedCommand = write.isCrossArc() ? null : Command.CODEC.encode(command);
+                                return WriteValidator.findRefusal(write, rootDepths);
+                            },
+                            this::onValidated);
+        }
+
+        private Command createCommand(Request.Write logged) {
+            return new Command.ApplyWrite(context.scheduler().getWallClockMillis(), logged);
         }
 
         void onValidated(Optional<Outcome.Refused> refusal) {
@@ -144,11 +163,10 @@ public final class WriteService {
                 Request.Write resolved = WriteResolver.resolveWrite(
                         write, machine, replica.getRaft().getLog(), context.store());
                 context.counters().add(Counter.RESOLVED_WRITES, resolved == null ? 0 : 1);
-                replica.propose(
-                        write.root().getRootHash(),
-                        new Command.ApplyWrite(
-                                context.scheduler().getWallClockMillis(), Objects.requireNonNullElse(resolved, write)),
-                        this::onOutcome);
+                byte[] command = resolved == null && encodedCommand != null
+                        ? encodedCommand
+                        : Command.CODEC.encode(createCommand(Objects.requireNonNullElse(resolved, write)));
+                replica.proposeEncoded(write.root().getRootHash(), command, this::onOutcome);
             }
         }
 
