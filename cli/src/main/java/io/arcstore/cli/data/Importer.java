@@ -38,6 +38,10 @@ final class Importer {
     private static final int MAX_UNSENT_BYTES = 1 << 20;
     private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
     private static final int MAX_IN_FLIGHT_BATCHES = 1024;
+
+    /** About 10 ms of work for the event loop of a node, which is how long other requests can queue behind an import. */
+    private static final int MAX_IN_FLIGHT_RECORDS = 2048;
+
     private static final int MAX_ATTEMPTS = 10;
     private static final long FIRST_RETRY_DELAY_MILLIS = 50;
 
@@ -49,6 +53,7 @@ final class Importer {
     private final Map<String, Batch> lastWriterByCoordinate = new HashMap<>();
     private long unsentBytes;
     private long inFlightBytes;
+    private int inFlightRecordCount;
     private long storedCount;
     private long unknownCount;
     private @Nullable Failure failure;
@@ -145,6 +150,7 @@ final class Importer {
         while (!inFlight.isEmpty()
                 && (inFlight.element().outcome.isDone()
                         || inFlight.size() >= MAX_IN_FLIGHT_BATCHES
+                        || inFlightRecordCount >= MAX_IN_FLIGHT_RECORDS
                         || inFlightBytes >= MAX_IN_FLIGHT_BYTES)) {
             awaitOldestBatch();
         }
@@ -159,6 +165,7 @@ final class Importer {
             batch.operations.forEach(operation -> lastWriterByCoordinate.put(operation.coordinate(), batch));
             inFlight.add(batch);
             inFlightBytes += batch.byteCount;
+            inFlightRecordCount += batch.operations.size();
             attemptWrite(batch, 1);
         }
     }
@@ -181,6 +188,7 @@ final class Importer {
         Batch batch = inFlight.remove();
         Throwable cause = awaitOutcome(batch);
         inFlightBytes -= batch.byteCount;
+        inFlightRecordCount -= batch.operations.size();
         batch.operations.forEach(operation -> lastWriterByCoordinate.remove(operation.coordinate(), batch));
         if (cause == null) {
             storedCount += batch.operations.size();
