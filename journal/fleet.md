@@ -96,12 +96,25 @@ apply now stops at three quarters of the limit.
 A comparison on two clusters of eight real nodes, at 9,000 writes/s and with 30 s of power loss, was inconclusive. With the fix, a node replayed 29,000 writes/s while the slowest
 ordinary write took 71 ms. But the old build showed no such replay, and no stall either. So the defect is proven, and that it caused these failures is not.
 
+Later we gave the simulated document store a limited rate. In `ZoneReturnTest` a zone returns with a backlog on one arc and stores that write 2 MiB/s, while all
+arcs take writes. That reproduced the stall, and found a second one: the hot arc's own leadership went back to its preferred node as soon as that held the log, applied or not.
+The slowest write, in simulated seconds:
+
+| Backlog | Only the store share | Only the leadership rule | Both |
+|---|---|---|---|
+| 20 MB | 1.2, on the hot arc | 2.3, on another arc | 0.01 |
+| 40 MB | 13.6, on the hot arc | 12.9, on another arc | 0.01 |
+| 60 MB, beyond the retained log | 0.01 | 0.01 | 0.01 |
+
+A follower now says in its acknowledgements whether it has over 1 MiB to apply or a full store. It then gets no leadership back, is the last choice of a leader that stops, and
+campaigns last. Before that, a write after the loss of the interim leader took 2.5 s. The loss of a zone has not been repeated on real machines.
+
 ## 1,000 nodes again
 
 - **Peers had not grown with the cluster.** 24 and 240 are multiples of three and 1,000 is not. In the initial placement the nodes' intervals then no longer end together, which gives each four
   peers per layer instead of two. A few nodes now form a group of their own in each layer, and the mean is below 8.5 for 25, 260 and 1,000 nodes.
 - **The controller's fan-in stays.** Relaying reports up the broadcast tree would bound its connections, but would keep the relays from being idle, and batching them there would delay a
-  report by an interval per hop. Resume would still need a direct call to everything below a paused relay. We did not build it.
+  report by an interval per hop. Resume would still need a direct call to everything below a paused relay. We did not build it then; see member-tree.md.
 - **Throughput is still open.** With eight nodes on four cores, the compilers saturate a machine for three minutes, and afterwards larger batches absorb more load, so CPU per page says little.
   The number of clients matters too. 64 nodes served 1,400 pages/s each to 5 clients with a p99 of about 450 ms, and 1,100 to 48 clients with 250 to 1,100 ms per window and failures during the warm-up.
   Showing 80% of that takes 880,000 pages/s and, by estimate, 400 more cores of generators, which we did not run.

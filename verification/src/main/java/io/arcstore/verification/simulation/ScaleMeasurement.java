@@ -44,8 +44,7 @@ final class ScaleMeasurement {
         for (int count = 0; count < EPOCH_COUNT; count++) {
             measurePhase("one epoch, from the request to the last node", this::spreadEpoch);
         }
-        measurePhase("drain of all nodes", () -> cluster.getOperator().awaitDrain(cluster.getNodeIds()));
-        measurePhase("resume", cluster.getOperator()::awaitResume);
+
         SimulatedNode node = cluster.getNodes().getLast();
         measurePhase("failover after a kill", () -> awaitFailover(node, node::kill));
         measurePhase("restart", this::restartNodes);
