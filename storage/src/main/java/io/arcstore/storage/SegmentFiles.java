@@ -23,10 +23,11 @@ import java.util.function.Consumer;
 final class SegmentFiles {
     private static final String MANIFEST_FILE = "manifest";
     private static final String MANIFEST_FORMAT = "arcstore-log-manifest 1";
-    private static final int MAX_RECYCLED_SEGMENTS = 16;
+    private static final int MAX_RECYCLED_SEGMENTS = 6;
 
     private final Path directory;
     private final ChannelOpener channelOpener;
+    private final Consumer<Path> fileDeleter;
     private final Deque<Path> recycledFiles = new ArrayDeque<>();
     private final ByteBuffer writeBuffer = SegmentWriter.allocateBuffer();
     private final SecureRandom saltGenerator = new SecureRandom();
@@ -38,9 +39,11 @@ final class SegmentFiles {
         FileChannel openChannel(Path file) throws IOException;
     }
 
-    SegmentFiles(Path directory, ChannelOpener channelOpener) throws IOException {
+    /** {@code fileDeleter} gets the files that are not recycled. Their names are never used again, so it may defer its work. */
+    SegmentFiles(Path directory, ChannelOpener channelOpener, Consumer<Path> fileDeleter) throws IOException {
         this.directory = directory;
         this.channelOpener = channelOpener;
+        this.fileDeleter = fileDeleter;
         DurableFiles.createDirectories(directory);
         boolean hasManifest = hasManifest(directory);
         if (hasManifest) {
@@ -125,11 +128,11 @@ final class SegmentFiles {
         }
     }
 
-    private void recycleFile(Path file) throws IOException {
+    private void recycleFile(Path file) {
         if (recycledFiles.size() < MAX_RECYCLED_SEGMENTS) {
             recycledFiles.add(file);
         } else {
-            Files.delete(file);
+            fileDeleter.accept(file);
         }
     }
 

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * start begins a new segment, so a torn tail is never overwritten. A marker is a count of records since this start.
  */
 public final class SegmentLogStore implements LogStore, AutoCloseable {
-    /** A segment ends with the first group that reaches this offset. */
-    private static final long SEGMENT_BYTES = 16 << 20;
+    /** A segment ends with the first group that reaches this offset. Starting the next one delays writes by four syncs. */
+    private static final long SEGMENT_BYTES = 64 << 20;
 
     private static final long MAX_SYNC_INTERVAL_NANOS = 2_000_000;
     private static final int RECORDS_PER_SECOND_AT_MAX_INTERVAL = 2000;
@@ -32,6 +32,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     private final long segmentBytes;
     private final CallbackDispatcher dispatcher;
     private final WorkerPool writer;
+    private final WorkerPool deleter;
     private final DiskSpaceMonitor diskSpace;
 
     // Guarded by this. A commit task is queued whenever pendingGroup is not null.
@@ -53,7 +54,8 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             throws IOException {
         this.segmentBytes = segmentBytes;
         this.dispatcher = dispatcher;
-        files = new SegmentFiles(directory, channelOpener);
+        deleter = new WorkerPool("arcstore-log-deleter", 1, dispatcher);
+        files = new SegmentFiles(directory, channelOpener, file -> deleter.submitTask(() -> Files.delete(file)));
         writer = new WorkerPool("arcstore-log", 1, dispatcher);
         diskSpace = new DiskSpaceMonitor(Files.getFileStore(directory), writer);
     }
@@ -122,6 +124,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         boolean isHealthy = !dispatcher.isStopped();
         dispatcher.stop();
         writer.close();
+        deleter.close();
         try (SegmentWriter lastSegment = segment) {
             if (isHealthy && lastSegment != null && lastSegment.isAtGroupBoundary()) {
                 // An empty group proves that its predecessor was durable, so damage to that one is no torn tail.

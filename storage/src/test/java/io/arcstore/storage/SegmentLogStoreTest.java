@@ -153,7 +153,7 @@ class SegmentLogStoreTest extends LogStoreContract {
             TestFiles.flipBit(file, offset, bitIndex);
             try {
                 List<String> replayed = new ArrayList<>();
-                new SegmentFiles(directory, this::openChannel)
+                new SegmentFiles(directory, this::openChannel, _ -> {})
                         .replaySegments(record -> replayed.add(new String(record, UTF_8)));
                 assertThat(replayed).as("%s at offset %d", file, offset).isEqualTo(records);
             } catch (CorruptDataException expected) {
@@ -174,6 +174,16 @@ class SegmentLogStoreTest extends LogStoreContract {
         }
         assertThat(listSegments()).hasSizeLessThanOrEqualTo(3);
         assertThat(restartAndReplay()).isEqualTo(records.subList(147, 150));
+    }
+
+    @Test
+    void releasedSegmentsBeyondTheRecycledOnesAreDeleted() {
+        writeOneGroupPerRecord(150);
+        assertThat(listSegments()).hasSizeGreaterThan(12);
+        log.deleteBefore(log.createMarker());
+        appendDurably(List.of("last"));
+        runUntil(() -> listSegments().size() <= 8);
+        assertThat(restartAndReplay()).endsWith("last");
     }
 
     @Test
