@@ -37,8 +37,8 @@ final class SnapshotInstaller {
     private final List<Installation> completed = new ArrayList<>();
     private final Set<Long> installingArcIds = new HashSet<>();
 
-    /** A snapshot whose first chunk has arrived. */
-    record Installation(ArcReplica replica, SnapshotHeader header, Seals seals, DocumentImport documents) {}
+    /** A snapshot whose first chunk has arrived. {@code machine} is not yet stored or attached to {@code replica}. */
+    record Installation(ArcReplica replica, ArcStateMachine machine, DocumentImport documents) {}
 
     SnapshotInstaller(NodeContext context) {
         this.context = context;
@@ -60,7 +60,11 @@ final class SnapshotInstaller {
         StoreOperation tracking = new StoreOperation.TrackUsage(
                 arc.id(), arc.extent().getLane(), arc.extent().interval(), Usage.ZERO);
         context.store().add(tracking, 0);
-        return new Installation(replica, header, seals, context.store().startImport(arc));
+        ArcStateMachine machine =
+                new ArcStateMachine(context, header.state(), context.store().createKeyspace(arc));
+        machine.getResults().load(header.recordedResults(), false);
+        machine.loadSeals(seals);
+        return new Installation(replica, machine, context.store().startImport(arc));
     }
 
     void abortInstallation(Installation installation) {
@@ -97,18 +101,11 @@ final class SnapshotInstaller {
             return;
         }
         installation.documents().commit();
-        SnapshotHeader header = installation.header();
-        ArcStateMachine machine = new ArcStateMachine(
-                context,
-                header.state(),
-                context.store().createKeyspace(header.state().arc()));
-        machine.getResults().load(header.recordedResults(), false);
-        machine.loadSeals(installation.seals());
-        replica.storeSnapshotState(machine);
+        replica.storeSnapshotState(installation.machine());
         lastSteps.add(() -> {
             if (!replica.isClosed()) {
                 context.counters().increment(Counter.SNAPSHOTS_INSTALLED);
-                replica.completeSnapshot(machine);
+                replica.completeSnapshot(installation.machine());
             }
         });
     }

@@ -111,7 +111,7 @@ public final class SnapshotReceiver {
         // A source that has restarted, or has seen the first request twice, may be reading another snapshot.
         if (installation == null
                 || transfer.replica.isClosed()
-                || installation.header().state().appliedIndex() != chunk.snapshotIndex()) {
+                || installation.machine().getAppliedIndex() != chunk.snapshotIndex()) {
             abortTransfer(transfer);
             return;
         }

@@ -114,7 +114,7 @@ final class ResultRing {
     }
 
     void appendResult(long idHigh, long idLow, long index, long timeMillis, long result) {
-        appendFields(new long[] {idHigh, idLow, index, timeMillis, result});
+        appendFields(new long[] {idHigh, idLow, index, timeMillis, result}, 0);
     }
 
     /** Fills this empty ring from {@code source} by array copies, since a split does so for each piece on the event loop. */
@@ -133,15 +133,16 @@ final class ResultRing {
 
     /** Adds the unevicted results of a section whose tag has been read. With {@code isStored}, it is a stored chunk. */
     void loadSection(LongBuffer buffer, boolean isStored) {
-        long[] fields = new long[FIELD_COUNT];
-        for (long remainingCount = buffer.get(); remainingCount > 0; remainingCount--) {
-            buffer.get(fields);
-            if (fields[INDEX] > evictedIndex) {
-                appendFields(fields);
+        long[] fields = new long[Math.toIntExact(buffer.get() * FIELD_COUNT)];
+        buffer.get(fields);
+        ensureCapacity(getCount() + fields.length / FIELD_COUNT);
+        for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
+            if (fields[offset + INDEX] > evictedIndex) {
+                appendFields(fields, offset);
             }
         }
         if (isStored) {
-            chunkIndexes.addLast(fields[INDEX]);
+            chunkIndexes.addLast(fields[fields.length - FIELD_COUNT + INDEX]);
             firstUnstoredNumber = nextNumber;
         }
     }
@@ -168,11 +169,15 @@ final class ResultRing {
         return MetadataKind.WRITE_RESULTS.createKey(arcId, 2 * chunkIndex + kind.tag);
     }
 
-    private void appendFields(long[] fields) {
-        if (getCount() * FIELD_COUNT == ring.length) {
-            resizeRing(2 * ring.length);
+    private void ensureCapacity(int count) {
+        if (count * FIELD_COUNT > ring.length) {
+            resizeRing(HashCommon.nextPowerOfTwo(count) * FIELD_COUNT);
         }
-        System.arraycopy(fields, 0, ring, getOffset(ring, nextNumber), FIELD_COUNT);
+    }
+
+    private void appendFields(long[] fields, int offset) {
+        ensureCapacity(getCount() + 1);
+        System.arraycopy(fields, offset, ring, getOffset(ring, nextNumber), FIELD_COUNT);
         indexResult(nextNumber++);
     }
 
