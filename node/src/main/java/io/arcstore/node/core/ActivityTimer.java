@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * idle node starts a round at once. See journal/idle-nodes.md.
  */
 public final class ActivityTimer {
-    static final long ACTIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    static final long ACTIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Scheduler scheduler;

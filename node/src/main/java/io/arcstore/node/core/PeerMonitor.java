@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerMonitor {
 
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     /** A peer that only ever replies has lost its timers, and so cannot do the work of a leader. */
     private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
