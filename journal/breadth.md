@@ -8,11 +8,11 @@ median over the calls. A page would hide a stall, because the client hedges.
 
 All processes shared a 32-core machine with unrelated builds and tests, at a load average of 58 to 90. The times are therefore inflated and
 noisy, the small rows are barely warmed up, and any call that lasts a second shows a stall of 10 to 30 ms from scheduling alone. Use them
-for ratios only. Memory was not measured.
+for ratios only. Current figures are in [docs/performance.md](../docs/performance.md#other-figures).
 
 ## Results
 
-Medians in milliseconds, from one run after the changes below. Subtrees and imports have documents of 300 bytes; a deep one has 32 segments.
+Medians in milliseconds, from one run after the change in the next section. Subtrees and imports have documents of 300 bytes; a deep one has 32 segments.
 
 | Operation | Java | HTTP | Command | Stall (first column with a value) |
 |---|---|---|---|---|
@@ -62,9 +62,65 @@ gain of validation alone, and patch that of merging alone.
 
 The large patch itself became about 20% slower. One run at a load average of 30 had stalls of 8, 4 and 60 ms.
 
-**A 16 MB batch still stalls a node for longer than the page budget.** A profile of the loop no longer shows parsing, only socket calls and
-whole-message copies: decoding the request, encoding the command, the log record, one frame per follower, and decoding the entry. Removing
-them needs entries that share the buffer of the request, and peer frames sent in slices. Neither was tried.
+## Copies on the event loop
+
+A 16 MB batch still stalled a node for 57 ms. We had blamed the number of copies, but the profile showed mostly their allocation: a direct buffer
+above 1 MiB is not pooled and grows in steps of 4 MiB, and each step faults in new pages, zeroes them and copies again.
+
+From here on, three nodes and the benchmark shared three cores, with data in memory. The probe then also measures the scheduler, so a temporary patch
+logged the CPU time of each iteration of the loops. One or two runs per row, each on top of the previous one, in milliseconds:
+
+| Change | Leader's longest iteration, typical | Iterations above 10 ms on all nodes, in 4 s | Probe |
+|---|---|---|---|
+| None | 45 to 50 | 92, 87 | 72, 76 |
+| A large input frame fills one heap array; encoding refers to large arrays; output above 1 MiB stays on the heap and leaves in slices | 13 | 15, with the profiler | 21 |
+| The log's thread assembles large records | 9 to 10 | 4, 4 | 20, 20 |
+| The validating worker also encodes the command | 7 | 1 | 18 |
+
+One copy per iteration remains: decoding a frame, and later decoding the entry. A read probe still queues behind a large append on the
+connection between two nodes, and relies on hedging; that delay was not measured.
+
+## The stall of an import
+
+Few iterations were long. The importer kept 1,024 batches in flight, which is 10,000 records here, and the probe waited behind them. To imitate spare
+cores, the importer and the nodes' workers ran at the lowest priority. Medians of three imports of 100,000 records:
+
+| | Stall, ms | Import, s |
+|---|---|---|
+| 1,024 batches in flight | 39 | 3.7 |
+| The node reads 256 KiB per client and iteration, and evaluates plain puts on a fast path | 35 | 4.2 |
+| That, and 200 batches | 17 | 3.2 |
+| That, and 100 batches | 16 | 3.4 |
+
+We kept only a limit of 2,048 records in the importer. It caps an import at that many records per write latency, so a distant cluster loads more slowly.
+A client that sends more at once can still delay others.
+
+## Reads through HTTP and the command line
+
+`read` of 100,000 documents was ten processes, one per page. With `--all` it is one, and takes 1.3 s instead of 10.
+
+For a page of 10,000 documents, the benchmark measured 78 ms through HTTP, `curl` 31 ms, and the Java client 18 ms. So most of the gap is the benchmark's own
+HTTP client and its parsing of the reply, which the Java row does not need. The gateway's largest cost was decoding and validating each coordinate, 76 ms per
+page with `curl` at 32 segments. It now copies the segments into the text, and deep reads take as long as wide ones.
+
+## Ten times the size
+
+Documents of 300 bytes, `--memory 1g`, a new cluster for each size, one run. Memory is the peak resident size in MiB; that of a node includes 512 of preallocated heap.
+Each cell has 100,000 documents, then 1,000,000.
+
+| | Seconds | Command or gateway | Largest node |
+|---|---|---|---|
+| Import, ten per root | 6.8, 36.5 | 311, 425 | 684, 769 |
+| Export of those | 2.3, 6.5 | 207, 555 | 688, 772 |
+| Import into one root | 4.6, 12.1 | 254, 415 | 721, 793 |
+| Export of that root | 2.3, 5.5 | 204, 508 | 728, 784 |
+| `read --all` | 2.0, 5.7 | 286, 401 | 754, 1,031 |
+| The same through HTTP | 1.2, 4.0 | 234, 598 | 757, 1,031 |
+| Recursive delete | 0.9, 0.8 | 94, 95 | 757, 1,032 |
+
+The large import first had 1.9 GB resident with 10 MB of live objects, and `read` 1.3 GB, because G1 sizes its heap by the machine. A young generation of 128 MiB
+gave 730 MiB, and a smaller initial heap with it 1,130. Both commands now have a heap limit of 512 MiB. The node that served the large read ended 1 to 2% above its
+`--memory`, which includes 35 MiB of mapped files.
 
 ## The start of a command
 
@@ -82,13 +138,9 @@ third.
 
 ## Left as it is
 
-- `read` of 100,000 documents on the command line is ten processes, one per page. `export` streams a subtree in one.
 - `export` above the root scans every arc in turn and filters in the client, so its time follows the size of the cluster. That is why
   100,000 records take over half as long as a million.
-- Large reads take 4 to 6 times as long through HTTP as through the Java client. Only the HTTP figure includes decoding each coordinate, and
-  writing and parsing the reply. It was not profiled.
-- The profile of `import` is flat, led by JSON parsing. A million records took 8.8 s at a load average of 40. Import does not yield to
-  foreground requests.
+- The profile of `import` is flat, led by JSON parsing. A million records took 8.8 s at a load average of 40.
 
 ## Two attempts without a gain
 
@@ -109,3 +161,6 @@ The stalls, in milliseconds, overlap, so neither change was kept.
 | No archive | 1.07 to 1.36 | |
 | Dynamic class-data archive | 0.68 to 0.71 | 0.58 to 0.72 |
 | AOT cache | 0.67 to 0.76 | 0.59 to 0.73 |
+
+Seven more runs on three idle cores gave medians of 0.67 s with the archive, 0.55 s with the AOT cache, and 0.59 to 0.62 s when either also skipped picocli's time
+and SQL converters. With the cache, 171 picocli classes and 231 method handle classes are still defined at each start. It takes 5 s to create, so the launcher is unchanged.
