@@ -37,3 +37,13 @@ garbage-collector.md cost more than half a percent of a core is worth.
 
 At 1,000 nodes the median is now 1.1%, so the target is still missed. That sample was taken 30 s after the cluster's creation, with the compilers at a mean of 0.4%.
 After writes, a node also becomes active each time that it evicts their recorded results, for up to five minutes.
+
+## A second pass
+
+Counting the wake-ups of each thread in a cluster of nine found no polling thread of ours. ZGC's director wakes 98 times per second, and the JVM's monitor deflation 4 times. Two sources were ours:
+
+- Reports kept the controller's leader active, so each of its peers answered five heartbeats per second: 16 wake-ups of the event loop per second instead of 11.
+- Every node checked once a second whether it had been removed. It now checks at each epoch.
+
+At 1,000 nodes the event loop now wakes 5.6 times per second, and takes 0.28%, about as much as before. The median node uses 1.01% at 30 s after the cluster's creation, and 0.98% after three minutes.
+We had expected more from waiting: the compiler fell only from 0.2 to 0.07%, and collections added 0.08. The director's 0.59% keeps half of the nodes above the target.

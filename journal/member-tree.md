@@ -42,3 +42,19 @@ The seeds have at most seven initial nodes, so they draw a fan-out of 1 to 3 ins
 
 At 100 nodes the tree alone lowered 431 messages per second to 161. Most of the rest were heartbeats, because reports kept the leader active; periodic ones no longer do.
 A resume there involved at most 20 peers of one node instead of 99. A simulated drain of all 1,000 nodes did not finish in 12 GB of heap, before or after.
+
+## 1,000 processes
+
+One run, on 25 machines with a fifth of a core per node. The run before the tree had half a core per node and heartbeats at half the rate, so the times are not a controlled comparison.
+
+| | Direct | Tree |
+|---|---|---|
+| Connections of the controller's leader | Up to 1,000 | 21 idle, and 29 after drains, also with a paused relay |
+| Its idle CPU | 29% | 14%: 5 each on the event loop and on a worker, which still summarizes all reports for the planner and the splitter |
+| `drain` of 60 nodes, first and third round | 4.8, 2.5 s | 12.5, 3.5 s |
+| `drain --all`, first and third round | 4.5, 3.6 s | 16.6, 5.4 s |
+
+The drains got slower, and we do not know how much of that is the tree. They became three times faster over three rounds, which points to 40 processes compiling the same code on 8 cores.
+But a report now also waits for up to three more event loops on those machines. In the simulator, which has no CPU time, the tree added nothing to a drain of 100 nodes and 50 ms to the resume.
+
+Leaving the confirmations direct cost more than we had guessed. 18,500 TLS handshakes timed out during `cluster init`, which took 136 s in two attempts.
