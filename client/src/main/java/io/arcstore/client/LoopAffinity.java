@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +19,19 @@ import org.jspecify.annotations.Nullable;
  * and of the node carries more requests. Any loop can serve any call, so a stale assignment costs only that batching.
  */
 final class LoopAffinity {
+    /** A call avoids a loop whose oldest queued call has waited for longer than this. */
+    private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     private final int loopCount;
+    private final IntToLongFunction queueDelayNanos;
     private volatile @Nullable Assignment assignment;
 
     private record Assignment(Topology topology, Map<String, Integer> memberIndexes) {}
 
-    LoopAffinity(int loopCount) {
+    /** {@code queueDelayNanos} returns how long the oldest queued call of a loop has waited, by loop index. */
+    LoopAffinity(int loopCount, IntToLongFunction queueDelayNanos) {
         this.loopCount = loopCount;
+        this.queueDelayNanos = queueDelayNanos;
     }
 
     /** Of two concurrent calls the older topology may win, until the newer one is offered again. */
@@ -40,6 +48,16 @@ final class LoopAffinity {
 
     /** Returns the index of the loop for a call to {@code coordinate}, or of any loop for null. */
     int selectLoop(@Nullable String coordinate) {
+        int assignedLoop = findAssignedLoop(coordinate);
+        long delayNanos = queueDelayNanos.applyAsLong(assignedLoop);
+        if (delayNanos <= MAX_DELAY_NANOS) {
+            return assignedLoop;
+        }
+        int otherLoop = ThreadLocalRandom.current().nextInt(loopCount);
+        return queueDelayNanos.applyAsLong(otherLoop) < delayNanos / 2 ? otherLoop : assignedLoop;
+    }
+
+    private int findAssignedLoop(@Nullable String coordinate) {
         Assignment current = assignment;
         int randomLoop = ThreadLocalRandom.current().nextInt(loopCount);
         if (current == null || coordinate == null) {

@@ -52,10 +52,12 @@ final class NettyClient implements ArcstoreClient {
         this.connector = new Connector(options);
         this.group = new MultiThreadIoEventLoopGroup(
                 options.ioThreadCount(), new DefaultThreadFactory("arcstore-client", true), NioIoHandler.newFactory());
-        this.affinity = new LoopAffinity(options.ioThreadCount());
+
         this.loops = Stream.generate(() -> new ClientLoop(group.next(), connector, options))
                 .limit(options.ioThreadCount())
                 .toList();
+        this.affinity = new LoopAffinity(
+                loops.size(), index -> loops.get(index).getSubmissions().getDelayNanos());
     }
 
     @Override
