@@ -215,8 +215,9 @@ public final class Checker {
                 throw new WrongAnswerException(root, order.key(), "is out of order or repeated");
             }
             previousId = order.key();
-            verifyOrder(root, order);
-            if (matchCount < expectedIds.length && expectedIds[matchCount] == order.key()) {
+            boolean isExpected = matchCount < expectedIds.length && expectedIds[matchCount] == order.key();
+            verifyOrder(root, order, isExpected);
+            if (isExpected) {
                 matchCount++;
             }
         }
@@ -225,23 +226,25 @@ public final class Checker {
         }
     }
 
-    private void verifyOrder(Root root, Document order) {
+    /** {@code isExpected} means that an order with this id is known to be preloaded or acknowledged. */
+    private void verifyOrder(Root root, Document order, boolean isExpected) {
         long revision = getVerifiedRevision(root, order);
-        boolean mayExist;
+        if (dataset.getOrderId(root, revision) != order.key() || !(isExpected || mayOrderExist(root, revision))) {
+            throw new WrongAnswerException(root, order.key(), "was never sent, or was refused");
+        }
+    }
+
+    private boolean mayOrderExist(Root root, long revision) {
         if (revision >= firstRevision) {
             Partition partition = getPartition(root);
             synchronized (partition) {
-                mayExist = partition.orders.getOutcome(getSlot(root), revision - firstRevision) != Outcome.NOT_APPLIED;
+                return partition.orders.getOutcome(getSlot(root), revision - firstRevision) != Outcome.NOT_APPLIED;
             }
-        } else {
-            // An earlier run may have written orders, and may have preloaded more of the top seller's.
-            mayExist = revision >= Dataset.REVISIONS_PER_RUN
-                    || root.equals(Root.TOP_SELLER)
-                    || revision <= dataset.getPreloadedOrderCount(root);
         }
-        if (!mayExist || dataset.getOrderId(root, revision) != order.key()) {
-            throw new WrongAnswerException(root, order.key(), "was never sent, or was refused");
-        }
+        // An earlier run may have written orders, and may have preloaded more of the top seller's.
+        return revision >= Dataset.REVISIONS_PER_RUN
+                || root.equals(Root.TOP_SELLER)
+                || revision <= dataset.getPreloadedOrderCount(root);
     }
 
     private void verifyRegister(Root root, Document document, int floor) {
