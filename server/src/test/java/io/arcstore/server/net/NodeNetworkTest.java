@@ -54,12 +54,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives one node in this process over raw sockets, with input that the client never sends. */
 @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeNetworkTest {
-    /** Below 1 MiB, so that a reply with it is held in direct memory. */
-    private static final byte[] LARGE_DOCUMENT = ('"' + "x".repeat(1_040_000) + '"').getBytes(StandardCharsets.UTF_8);
+    private static final byte[] LARGE_DOCUMENT = createDocument(1 << 20);
 
     private final List<Socket> sockets = new ArrayList<>();
     private String address;
@@ -173,10 +174,12 @@ class NodeNetworkTest {
                 .isPositive();
     }
 
-    @Test
-    void aClientThatStopsReadingHoldsBoundedMemoryAndDoesNotBlockOthers() throws IOException {
+    /** An unsent reply of up to 1 MiB is in direct memory, and a larger one is on the heap. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_040_000, 1 << 20})
+    void aClientThatStopsReadingHoldsBoundedMemoryAndDoesNotBlockOthers(int documentBytes) throws IOException {
         initializeCluster();
-        client.put("users/1", LARGE_DOCUMENT);
+        client.put("users/1", createDocument(documentBytes));
         Position position = PositionCodec.encode(Coordinate.parse("users/1"), RootDepths.DEFAULT);
         Request read = new Request.Read(
                 client.locate("users/1").arcs().getFirst().id(), 1, position, List.of(Scan.ofDocument(position)));
@@ -193,14 +196,21 @@ class NodeNetworkTest {
             assertThat(((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT)
                             .metric()
                             .usedDirectMemory())
-                    .isLessThan(readCount / 2L * LARGE_DOCUMENT.length);
+                    .isLessThan(readCount / 2L * documentBytes);
         }
+        long handledReadCount =
+                client.getStatus().nodes().getFirst().getCounters().get("reads");
+        int refusalCount = 0;
         for (int index = 0; index < readCount; index++) {
-            assertThat(readFrame(stalled, Frames.RESPONSE).response())
-                    .matches(response -> response instanceof Response.ReadResult
-                            || (response instanceof Response.Refusal refusal
-                                    && refusal.code() == ErrorCode.OVERLOADED));
+            Response response = readFrame(stalled, Frames.RESPONSE).response();
+            if (!(response instanceof Response.ReadResult)) {
+                assertThat(response).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+                refusalCount++;
+            }
         }
+        assertThat(handledReadCount - refusalCount)
+                .as("results produced before the stalled client read any")
+                .isLessThan(readCount / 2);
     }
 
     @Test
@@ -220,6 +230,10 @@ class NodeNetworkTest {
             assertThat(Arrays.mismatch(replies.get(index).join().orElseThrow().getJson(), documents.get(index)))
                     .isEqualTo(-1);
         }
+    }
+
+    private static byte[] createDocument(int byteCount) {
+        return ('"' + "x".repeat(byteCount - 2) + '"').getBytes(StandardCharsets.UTF_8);
     }
 
     private void initializeCluster() {
