@@ -101,7 +101,26 @@ A client that sends more at once can still delay others.
 
 For a page of 10,000 documents, the benchmark measured 78 ms through HTTP, `curl` 31 ms, and the Java client 18 ms. So most of the gap is the benchmark's own
 HTTP client and its parsing of the reply, which the Java row does not need. The gateway's largest cost was decoding and validating each coordinate, 76 ms per
-page with `curl` at 32 segments. It now copies the segments into the text, and deep reads take as long as wide ones.
+page with `curl` at 32 segments. It now copies the segments into the text.
+
+## Before and after, on 32 cores
+
+Commits d5d9e29 and bdd3b85 alternated three times, alone on the machine. Its CPUs waited 29, 6 and 246 s for the host's in the runs before, and 12, 37 and 88 s in those after.
+One run of each reached a limit of two minutes during the command rows, and a third skipped some of them. Milliseconds, in run order:
+
+| | Before | After |
+|---|---|---|
+| Stall of a 16 MB batch | 47, 25, 64 | 13, 7.6, 12 |
+| Its time | 310, 219, 322 | 226, 180, 205 |
+| Stall of a 4 MiB put | 11, 7.7, 12 | 7.2, 6.6, 8.4 |
+| Stall of an import | 11, 12 | 9.6, 9.0, 11 |
+| 100,000 deep documents through HTTP | 1,095, 860, 1,264 | 641, 551, 799 |
+| 100,000 wide documents through HTTP | 598, 488, 738 | 667, 418, 622 |
+| 10,000 wide documents through Java | 13, 11, 27 | 21, 15, 22 |
+
+- The batch is within the page budget, but met our goal of 10 ms in only one run. Decoding large frames and entries on a worker is untried.
+- The import's earlier stall of 47 ms was mostly a lack of cores or cold nodes, not its window.
+- Wide HTTP reads gained nothing measurable. A reply of several MiB may have become slower, since it now leaves in slices; the ranges overlap.
 
 ## Ten times the size
 

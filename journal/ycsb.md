@@ -32,4 +32,4 @@ p99 of 22.5 ms, but 11% of its scans were refused. The binding made an exclusive
 character, which turns `0` into `/`.
 
 A later series, alone on 32 cores but on a contended host, is in [docs/performance.md](../docs/performance.md#other-figures). E then completed
-17,500 operations/s without a refusal.
+22,400 operations/s without a refusal.
