@@ -9,7 +9,6 @@ import io.arcstore.bench.workload.Request;
 import io.arcstore.bench.workload.Root;
 import io.arcstore.bench.workload.Shard;
 import io.arcstore.bench.workload.Traffic;
-import io.arcstore.model.X;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -180,15 +179,6 @@ final class Trial {
         recorder.recordScheduled(call.operation(), offsetNanos, sendDelayNanos);
         var _ = call.completion().whenComplete((nodeCount, failure) -> {
             if (failure == null) {
-                if (offsetNanos > 0
-                        && call.operation()
-                                == (System.getenv("XW") != null
-                                        ? Operation.NEW_ORDER
-                                        : System.getenv("XS") != null
-                                                ? Operation.TOP_SELLER_PAGE
-                                                : Operation.SHOPPER_PAGE)
-                        && System.nanoTime() - scheduledNanos > 6_000_000)
-                    X.log("page" + nodeCount + "_" + sendDelayNanos / 1000, scheduledNanos, System.nanoTime());
                 recorder.recordSuccess(call.operation(), offsetNanos, System.nanoTime() - scheduledNanos, nodeCount);
                 window.ifPresent(counts -> counts.recordSuccess(System.nanoTime() - scheduledNanos, nodeCount));
             } else {

@@ -1,6 +1,5 @@
 package io.arcstore.client;
 
-import io.arcstore.model.X;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.routing.RequestSender;
@@ -34,16 +33,6 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
         this.maxQueuedRequests = (long) options.maxInFlightRequests() + SPARE_QUEUED_REQUESTS;
         this.router = new Router(this, new SplittableRandom(new SecureRandom().nextLong()), this, options.seeds());
         eventLoop.execute(Futures::markIoThread);
-        long[] xl = {0};
-        eventLoop.scheduleWithFixedDelay(
-                () -> {
-                    long n = System.nanoTime();
-                    if (xl[0] != 0 && n - xl[0] > 4_000_000) X.log("io", xl[0] + 1000000, n);
-                    xl[0] = n;
-                },
-                1,
-                1,
-                TimeUnit.MILLISECONDS);
         eventLoop.scheduleWithFixedDelay(
                 () -> List.copyOf(connections.values()).forEach(NodeConnection::checkTimeout), 1, 1, TimeUnit.SECONDS);
     }

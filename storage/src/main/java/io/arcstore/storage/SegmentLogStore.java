@@ -1,6 +1,5 @@
 package io.arcstore.storage;
 
-import io.arcstore.model.X;
 import io.arcstore.node.port.LogStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -108,9 +107,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         writer.submitTask(() -> {
             var firstRetained = sequenceByFirstMarker.floorEntry(marker);
             if (firstRetained != null) {
-                long xa = System.nanoTime();
                 files.releaseBefore(firstRetained.getValue());
-                X.log("free", xa, System.nanoTime());
                 sequenceByFirstMarker.headMap(firstRetained.getKey()).clear();
             }
         });
@@ -151,9 +148,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         if (current.getEndOffset() >= segmentBytes) {
             segment = null;
             current.close();
-            long xa = System.nanoTime();
             startSegment(current.getEndOffset());
-            X.log("roll", xa, System.nanoTime());
         }
     }
 

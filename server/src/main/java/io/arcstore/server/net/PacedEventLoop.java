@@ -1,6 +1,5 @@
 package io.arcstore.server.net;
 
-import io.arcstore.model.X;
 import io.arcstore.storage.BatchPacer;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -22,7 +21,6 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     private final BatchPacer pacer =
             new BatchPacer(MAX_INTERVAL_NANOS, MIN_FRAMES_PER_SECOND, MAX_FRAMES_PER_SECOND, System.nanoTime());
     private int frameCount;
-    long xs;
 
     PacedEventLoop() {
         super(null, new DefaultThreadFactory("arcstore-node", true), EpollIoHandler.newFactory());
@@ -34,13 +32,8 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
 
     @Override
     protected int runIo() {
-        long xn = System.nanoTime();
-        if (xs != 0 && xn - xs > 2_500_000) X.log("busy", xs, xn);
-        long xd = pacer.getDelayNanos(xn);
-        LockSupport.parkNanos(xd);
+        LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
         long startNanos = System.nanoTime();
-        if (startNanos - xn - xd > 1_500_000) X.log("late", xn + xd, startNanos);
-        xs = startNanos;
         int eventCount = super.runIo();
         if (frameCount > 0) {
             pacer.recordBatch(startNanos, frameCount);
