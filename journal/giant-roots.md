@@ -149,7 +149,7 @@ The p99 of each window, in ms. A window has only about 300 pages of the seller, 
 ## Open
 
 - **The first split** hits a loop that is already 65% busy, so its backlog drains slowly. It loads classes for about 35 ms, and every queued write is
-  refused, sent again and validated again. Handing those writes to the local piece would avoid the retries.
+  refused, sent again and validated again. Handing those writes to the local piece would avoid the retries. [tail-latency.md](tail-latency.md) has a later profile.
 - **With random ids all pieces reach the size limit together.** At 410 s, compactions after their moves took 5.2 cores. Staggering those splits is untried.
 - **The seller's page is slow about every 70 s with stripes**, which matches the cuts and moves of their tails. We have no profile of that.
 - The stall on the [fleet](fleet.md) was not measured again.

@@ -138,7 +138,8 @@ Commit 9f27d96 has a switch for each. One run of 20 s per row, in this order, at
 
 The two unchanged runs differ by 9%. Against their mean, pacing gains 25%, the resolver 17% and large batches 13%; the size cache's 7% is inside that spread.
 The prefetch loops and early replies shrank their rows of the profile, but **show no gain here**, and neither does flushing peers first at this load. Its
-evidence is only the step from a p99 of 25 ms or more at 100,000 pages/s to 8.8 ms at 90,000. All three need repeated runs near saturation, or removal.
+evidence is only the step from a p99 of 25 ms or more at 100,000 pages/s to 8.8 ms at 90,000. We then ran each beside an unchanged cluster, which cancels the host's noise, once for 25 s at 70,000 pages/s on a contended host.
+Without the prefetch loops the event loops took 2.28 cores against 2.18. Without early replies and flushing peers first, the median page took 6.4 ms against 3.8, and the p99 34 against 18. All three stay.
 
 Five smaller changes were made from the profile and never measured alone: read quorums as bit sets (0.8% of the samples before), `Position.compareTo` by words instead of
 `Arrays.compareUnsigned` (2.7%), decoding from a `ByteBuffer` (1.8%), hash chains in `ResultRing` (1.7%), and skipping the choice of seats when all are live (0.5%).
@@ -166,13 +167,7 @@ compaction, which grows with the data, and whose cure is to store it uncompresse
 
 The busiest loop, which leads the top seller, limits three nodes to about 100,000 pages/s, while three of the six cores idle.
 
-**The tail through faults** remains above 15 ms at 20,000 pages/s per node. In the run on a quiet host, the first two pauses had worst seconds of 172 and 363 ms, and the
-last three 18 to 23. Together with the [measurements of floods](node-overload.md), that points to deoptimization: the first fault takes branches that were never
-compiled, and the loop runs slowly until they are. We have no profile of those seconds. The one run with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` met a contended host and
-refused requests throughout, so it decides nothing. Compiling the fault paths during the start is untried. At a third of that rate, every pause stayed under 10 ms.
-
-**At half load** pacing puts the median at 1.9 ms, so a p99 of 2 ms is out of reach; without it the loops are 80% busy and p99 is no better. The p99.9 of 23 ms comes from a few stalls of up to 160 ms,
-which we did not trace.
+[tail-latency.md](tail-latency.md) has the profiles of the tail, at half load and through faults, and [compaction.md](compaction.md) what storing less compressed gained.
 
 **A write** costs 108 µs against a goal of 101. In the write-only mix the loops took 53 µs, readers 19, batches and lookups 15, flushes and compactions 13 and the log 7, before
 the last change above. Its median is 3 to 4 ms: up to 2 ms of group commit, a sync and three polls. In that run 7 of 20 seconds had a p99 of 10 to 20 ms, with all three

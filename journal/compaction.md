@@ -1,0 +1,22 @@
+# Flushes and compactions
+
+They were the largest row of the [page's profile](page-path.md#what-stands-in-the-way) outside the event loop, and LZ4 was over half of them. They also come in bursts:
+three replicas take the same writes, so they compact together, and in one [stall](tail-latency.md) compactions held 2.8 cores.
+
+Three nodes of 8 GiB shared six cores and one disk, at 35,000 writes/s for 60 to 70 s. The load is 200,000 shoppers into nodes of 2 GiB on 12 cores.
+One run for each figure, while builds used other cores and the same disk. Each option is one call in `RocksOptions`; commit 855c456 adds both.
+
+| Level 0 and the next level | Rate limiter | Flushes and compactions, cores | Writes per CPU-second | Write p99, ms | p99.9 | Load, s |
+|---|---|---|---|---|---|---|
+| LZ4 | None | 0.94 | 7,838 | 20 | 53 | 21.1, 20.5, 20.3 |
+| Uncompressed | None | 0.38 | 8,982 | 51 | 159 | 31.5 |
+| **Uncompressed** | **Self-tuning, from 100 MiB/s** | 0.48 | 8,823 | 22 | 55 | 26.2, 25.0 |
+| Uncompressed | Self-tuning, from 200 MiB/s | | | | | 26.7 |
+
+- Without compression a compaction writes as fast as the disk takes it, and the log's syncs wait behind it. LZ4 had been an accidental rate limiter.
+  With two clusters on the disk, one of them uncompressed and unlimited, both had a write p99 of 140 ms.
+- The chosen row gains 13% in writes per CPU-second at an equal tail, and **makes a bulk load 22% slower** where three replicas share a disk. We took it because pages come first.
+- The gain shrinks as the store grows. The two levels hold at most about 2 GiB, and with 75 GB per node most compactions are below them.
+- An earlier trial of an uncompressed level 0 alone had shown no gain. It ran for 20 s, and missed that the larger cost is rewriting the next level.
+
+The limiter with LZ4 was not measured. Old files open unchanged, since each block names its compression.
