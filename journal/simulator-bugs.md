@@ -34,6 +34,12 @@ replica. The only other copy of those entries was on a disk that had just been e
 membership is newer than its topology. With that change the seed has the same trace up to the deletion, and passes. Flushing the
 store at each epoch would also work, but would write a table file per epoch during a growth. The first 142,000 seeds missed this.
 
+**A stored vote erased the pieces of a split** (seed 10234 on defd111, one of 100,000; the code was also in 0.1.0). A node split an arc, kept the pieces, and deleted the arc
+when it moved away, all without a flush. The arc was then ordered back, and its new, empty replica stored its term for a recovery vote. After a power loss the store held the
+unsplit arc again. But the replay took that record, which connects to no entry, for the start of a new log, and dropped the split. The pieces were never recreated, and their logs were
+discarded. The seed has one replica; a scenario shows it with three, when all of them lose power. Such a record now contributes only its term. It took a new option in the simulator, which
+changed what every seed does, to reach this.
+
 **A drain reported success without its fences** (seed 2908). While a drain waited, a resume and a drain of other nodes
 committed. The waiter saw "draining, nothing pending". The progress now names the drained nodes, and both requests carry
 the epoch that they rely on, so a delayed duplicate cannot undo a later one.

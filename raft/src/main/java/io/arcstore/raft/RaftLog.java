@@ -125,6 +125,12 @@ public final class RaftLog {
     /** Adds a stored slice during startup. One that does not connect to the log starts it afresh. */
     public void replay(LogSlice slice) {
         observeTerm(slice.currentTerm());
+        if (slice.isTermOnly()) {
+            // The crash may have undone the deletion of an earlier replica of this arc. Its log must then stay, because
+            // a
+            // split in it creates arcs that have acknowledged entries here.
+            return;
+        }
         if (getTerm(slice.previousIndex()) != slice.previousTerm()) {
             reset(slice.previousIndex(), slice.previousTerm());
         }

@@ -34,7 +34,8 @@ enum PlantedBug implements Runnable {
     READ_BEFORE_COMMITTED_WRITE,
     IGNORE_UNWRITTEN_CHANGES,
     SKIP_SINGLE_PIECE_PROBE,
-    DELETE_BY_STALE_TOPOLOGY;
+    DELETE_BY_STALE_TOPOLOGY,
+    RESET_LOG_BY_STORED_TERM;
 
     List<CodeChange> getChanges() {
         return switch (this) {
@@ -75,6 +76,7 @@ enum PlantedBug implements Runnable {
             case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotInstaller", "loadSeals", 0));
             case SKIP_SINGLE_PIECE_PROBE -> List.of(replaceCalls("node.crossarc.PieceReader", "holdNanos", 1L));
             case DELETE_BY_STALE_TOPOLOGY -> List.of(replaceCalls("node.replica.ReplicaSet", "epoch", 0L));
+            case RESET_LOG_BY_STORED_TERM -> List.of(replaceCalls("raft.RaftLog", "isTermOnly", 0));
             case LOSE_SEALS_IN_SPLIT -> List.of(replaceCalls("node.replica.ReplicaSet", "loadSeals", 0));
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
                 List.of(replaceCalls("node.state.WriteResolver", "findLastAffecting", 0L));
@@ -106,6 +108,7 @@ enum PlantedBug implements Runnable {
             case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
             case RESUME_AROUND_PEER -> "P5";
             case DELETE_BY_STALE_TOPOLOGY -> "the deleted replicas";
+            case RESET_LOG_BY_STORED_TERM -> "the error of the piece";
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT, LOSE_SEALS_IN_SPLIT -> "the last order";
             case RESOLVE_BEFORE_UNAPPLIED_WRITE -> "expected: NOT_FOUND";
             case APPLY_RETRY_TWICE -> "the version of the retry";
@@ -163,6 +166,9 @@ enum PlantedBug implements Runnable {
                 runScript(new SealTest(), SealTest::coordinatorThatMissedTheSplitOfASealedPieceSeesALaterPut);
             case DELETE_BY_STALE_TOPOLOGY ->
                 runScript(new RegressionTest(), RegressionTest::delayedEpochDoesNotDeleteAReplicaThatHasMovedBack);
+            case RESET_LOG_BY_STORED_TERM ->
+                runScript(
+                        new RegressionTest(), RegressionTest::voteOfAnEmptyReplicaDoesNotLoseThePiecesOfItsPredecessor);
             case SKIP_SINGLE_PIECE_PROBE ->
                 runScript(new SplitTest(), SplitTest::cursorPageFromOnePieceIsNotServedByItsDeposedLeader);
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->

@@ -134,6 +134,33 @@ class RegressionTest extends Scenario {
     }
 
     @Test
+    void voteOfAnEmptyReplicaDoesNotLoseThePiecesOfItsPredecessor() {
+        splitBefore(PROFILE);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        moveArc(ARC_ID, OTHER_NODES);
+        cluster.waitUntil(
+                "the former owners have deleted the arc",
+                () -> OWNERS.stream().allMatch(nodeId -> getCounter(nodeId, "replicas_deleted") > 0));
+
+        // The former owners get empty replicas, and store their votes in a recovery, but flush no snapshot.
+        holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
+        operator.orderMove(ARC_ID, OWNERS).awaitValue();
+        cluster.runFor(SECOND);
+        restartNodes(OTHER_NODES);
+        cluster.waitUntil("the arc has recovered", () -> inspector.findLeader(ARC_ID) != null);
+
+        OWNERS.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
+        restartNodes(OWNERS);
+        healCluster();
+
+        assertThat(client.write(List.of(Mutation.patch(PROFILE, NEW_VALUE)))
+                        .awaitCompletion()
+                        .findErrorCode())
+                .as("the error of the piece")
+                .isNull();
+    }
+
+    @Test
     void leaderWithAHungDocumentStoreIsReplaced() {
         enableUntilHealed(getDisk("n1")::setStoreHung);
         client.setTimeout(10 * SECOND);
