@@ -76,3 +76,40 @@ read had seen. A build without the seal check and without the resolver's check f
 and over 9,000 on the others, in 28,507 calls.
 
 Not covered: power loss, corrupt or full disks, clock changes, overload, security, resume with a backlog, and several writers on one split root.
+
+## Second check: relays and large writes
+
+After d5d9e29, reports and status polls moved to a tree, and large writes and frames got their own paths. A review of those changes found no
+defect in the product. It found one weaker test: replies above 1 MiB had moved to the heap, and the test of a stalled client, which measures
+direct memory, had been given a smaller document. It now runs with both sizes, and fails if slices are not counted as unsent output.
+
+The driver gained values of 66 to 126 KB, batches of 1 to 12 MB, drains with a paused or isolated relay, and the restart of a node that was
+removed while it was down. Nodes, gateway and driver shared six cores, which were saturated when sampled.
+
+| Commit | Nodes | Fan-out | Memory per node | Storage | Rounds | Recorded calls | Acknowledged bulk puts | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 855c456 | 7 | Changed to 2 | 512 MiB | tmpfs | 21 | 673,648 | 1,050,000 | 0 |
+| a5ab049 | 8 | 6 | 1 GiB | tmpfs | 26 | 570,767 | 0 | 0 |
+| defd111 | 8 | 6 | 512 MiB | Disk | 10 | 197,225 | 250,000 | 0 |
+| 6885d86 | 8 | 6 | 512 MiB | tmpfs | 5 | 115,973 | 0 | 0 |
+
+| Promise | Evidence from all runs |
+|---|---|
+| P1, P2, P7, P8, atomic batches, versions, cursors | Every history is linearizable, with 9,286 acknowledged writes of 64 KiB to 1 MiB and 1,941 larger ones. 1,330 snapshots were installed. |
+| P3 | Each of 3,200 reads named two nodes, and only owners' counters changed. |
+| P4 | During drains, 68,299 writes got `DRAINING`, 9 got `OUTCOME_UNKNOWN` and none was acknowledged. All 92,800 reads succeeded. |
+| P5 | All 20 resumes with a paused or isolated relay or leaf were refused, and named only that node. |
+| P6 | No write with an old epoch was accepted; 7,381 got `STALE_EPOCH`. |
+| Idempotency keys, exports, backups | 8,500 repetitions, 85 exports and one backup were correct. |
+
+The checker rejected all 20 falsified records. With a leaf cut off from only its relay, resume succeeded at a fan-out of 2. At 6 it named the
+leaf in all four attempts; in the one where we looked, that relay also led the controller. Each of three removed nodes exited after its restart.
+
+**Missed:** the first three commits had the data loss that 6885d86 fixes, in which the stored term of an empty replica resets a replayed log. The
+simulator found it, in code older than the reviewed changes. No round here aims at an arc that splits, leaves a node and returns.
+
+**Upgrade.** d5d9e29 wrote 40,006 documents of up to 4 MB, and was killed with 8 KB of table files and 28 MB of log on the first node. 855c456
+exported the same documents to both clients, kept the versions of two sampled pages, and continued their cursors. The old client wrote, drained,
+resumed and took a backup. In mixed clusters, nodes of different versions refused each other and logged why; none exited, and no document was lost.
+
+Not covered, beyond the list above: the limit on unsynced log records, which no leader reached, aborted snapshots and trims of results.

@@ -126,9 +126,8 @@ public final class RaftLog {
     public void replay(LogSlice slice) {
         observeTerm(slice.currentTerm());
         if (slice.isTermOnly()) {
-            // The crash may have undone the deletion of an earlier replica of this arc. Its log must then stay, because
-            // a
-            // split in it creates arcs that have acknowledged entries here.
+            // The crash may have undone the deletion of an earlier replica of this arc. Its log must then stay,
+            // because a split in it creates arcs that have acknowledged entries here.
             return;
         }
         if (getTerm(slice.previousIndex()) != slice.previousTerm()) {
