@@ -14,8 +14,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
-import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -35,11 +33,6 @@ final class RocksOptions implements AutoCloseable {
 
     /** With two, writes stop when a checkpoint asks for a flush while another one runs. */
     private static final int MAX_MEMTABLE_COUNT = 3;
-    /** RocksDB tunes the rate of flushes and compactions to the demand, from a twentieth of this limit upwards. */
-    private static final long MAX_WRITE_BYTES_PER_SECOND = 2L << 30;
-
-    private static final long WRITE_REFILL_MICROS = 5000;
-
     /** Every read examines the range tombstones of the memtable. */
     private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 64;
     /** A file is compacted if half of this many adjacent entries are tombstones. */
@@ -77,12 +70,6 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxFileOpeningThreads(2)
                 // Spreads the writeback of a new file, which would otherwise delay the syncs of the log.
                 .setBytesPerSync(1 << 20)
-                .setRateLimiter(registerObject(new RateLimiter(
-                        MAX_WRITE_BYTES_PER_SECOND,
-                        WRITE_REFILL_MICROS,
-                        RateLimiter.DEFAULT_FAIRNESS,
-                        RateLimiterMode.WRITES_ONLY,
-                        true)))
                 // Preallocation would take tens of megabytes per node for files that stay empty.
                 .setAllowFAllocate(false)
                 .setMaxManifestFileSize(16 << 20)
@@ -113,11 +100,7 @@ final class RocksOptions implements AutoCloseable {
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
-                // Level 0 and the next level are small and rewritten often; see journal/compaction.md.
-                .setCompressionPerLevel(List.of(
-                        CompressionType.NO_COMPRESSION,
-                        CompressionType.NO_COMPRESSION,
-                        CompressionType.LZ4_COMPRESSION))
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
                 .setMaxBytesForLevelBase(4 * memtableBytes);
     }
