@@ -8,15 +8,29 @@ One run for each figure, while builds used other cores and the same disk. Each o
 
 | Level 0 and the next level | Rate limiter | Flushes and compactions, cores | Writes per CPU-second | Write p99, ms | p99.9 | Load, s |
 |---|---|---|---|---|---|---|
-| LZ4 | None | 0.94 | 7,838 | 20 | 53 | 21.1, 20.5, 20.3 |
+| **LZ4** | **None** | 0.94 | 7,838 | 20 | 53 | 21.1, 20.5, 20.3 |
 | Uncompressed | None | 0.38 | 8,982 | 51 | 159 | 31.5 |
-| **Uncompressed** | **Self-tuning, from 100 MiB/s** | 0.48 | 8,823 | 22 | 55 | 26.2, 25.0 |
+| Uncompressed | Self-tuning, from 100 MiB/s | 0.48 | 8,823 | 22 | 55 | 26.2, 25.0 |
 | Uncompressed | Self-tuning, from 200 MiB/s | | | | | 26.7 |
 
 - Without compression a compaction writes as fast as the disk takes it, and the log's syncs wait behind it. LZ4 had been an accidental rate limiter.
   With two clusters on the disk, one of them uncompressed and unlimited, both had a write p99 of 140 ms.
-- The chosen row gains 13% in writes per CPU-second at an equal tail, and **makes a bulk load 22% slower** where three replicas share a disk. We took it because pages come first.
+- The third row gains 13% in writes per CPU-second at an equal tail, and **makes a bulk load 22% slower** where three replicas share a disk. We took it at first, because pages come first.
 - The gain shrinks as the store grows. The two levels hold at most about 2 GiB, and with 75 GB per node most compactions are below them.
 - An earlier trial of an uncompressed level 0 alone had shown no gain. It ran for 20 s, and missed that the larger cost is rewriting the next level.
 
-The limiter with LZ4 was not measured. Old files open unchanged, since each block names its compression.
+Three alternating runs compared d5d9e29 with 855c456, which also has the other changes of [tail-latency.md](tail-latency.md). Writes per CPU-second rose from 8,590-9,320 to 10,910-11,820.
+**Pages gained less than we expected, and within the spread**: 26,570-30,260 to 28,600-33,570 at 85,000 pages/s. Their worst 10-second p99 was 38, 41 and 15 ms before, the first on a contended host, and 12, 8 and 13 after.
+
+## Why it was reverted
+
+We had measured only data that fits in memory. One run of `scripts/benchmark-cold`, against an earlier one with LZ4 on another machine:
+
+| Pages/s | Per CPU-second, LZ4 | Uncompressed | Page p99 in ms, LZ4 | Uncompressed |
+|---|---|---|---|---|
+| 20,000 | 4,720 | 3,540 | 6.1 | 12.8 |
+| 26,000 | 6,070 | 4,620 | 6.6 | 17.2 |
+| 32,000 | 6,870 | 6,330 | 13.8 | 20.6 |
+
+After the load the data took 3.2 times the memory instead of 2.4. Disk reads fell from 21 to 4 KB per page over the three rates, which fits compactions that were still catching up.
+Cold data is the marketplace's real case, so c6bdf3a compresses every level again, at the price of the cheaper writes. The limiter with LZ4 was not measured.

@@ -167,7 +167,7 @@ compaction, which grows with the data, and whose cure is to store it uncompresse
 
 The busiest loop, which leads the top seller, limits three nodes to about 100,000 pages/s, while three of the six cores idle.
 
-[tail-latency.md](tail-latency.md) has the profiles of the tail, at half load and through faults, and [compaction.md](compaction.md) what storing less compressed gained.
+[tail-latency.md](tail-latency.md) has the profiles of the tail, at half load and through faults, and [compaction.md](compaction.md) why storing less compressed was reverted.
 
 **A write** costs 108 µs against a goal of 101. In the write-only mix the loops took 53 µs, readers 19, batches and lookups 15, flushes and compactions 13 and the log 7, before
 the last change above. Its median is 3 to 4 ms: up to 2 ms of group commit, a sync and three polls. In that run 7 of 20 seconds had a p99 of 10 to 20 ms, with all three

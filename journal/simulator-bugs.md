@@ -117,6 +117,7 @@ planted bugs are tied to scripts, and seven of the failures above have a script 
 Seeds 1 to 100,000 all pass on commit 5ba21fd. They took under an hour on 10 threads of a shared machine, and cover
 503 simulated hours. Seeds 100,001 to 142,000 pass on five later commits, the last 17,000 of them on 2a83033.
 After the overlay, seals and tentative reads were added, seeds 1 to 100,000 failed once on a676acb (seed 75714), and all pass on d84b7a9.
+With the tree of members they failed once on defd111 (seed 10234), and all pass on 6885d86.
 
 | In the 100,000 seeds of 5ba21fd | Count |
 |---|---|

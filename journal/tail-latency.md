@@ -31,7 +31,7 @@ No iteration reached 16 ms. In those above 4 ms, 15% of the samples were ZGC's e
 the controller's survey of a hot arc. The rest was ordinary work: a loop that is 60% busy needs 1.5 ms to recover each lost millisecond, and a page passes through three iterations.
 
 The stalls above 25 ms in other runs were waits for a core. In one, nine nodes used 10.7 of their 14 cores, and yet one loop got 4 ms of every 12 for 320 ms. In another, all three replicas
-compacted for 5 s, and the loops waited for as long as they ran. [compaction.md](compaction.md) reduces those bursts.
+compacted for 5 s, and the loops waited for as long as they ran. [compaction.md](compaction.md) has an attempt to reduce those bursts.
 
 In the final run of 20 minutes, 35 seconds had a p99 above 15 ms. The worst four were consecutive and had about 900 deoptimizations, which fits the top seller's first split.
 In several others two loops each ran and waited equally at the same moment, as on a shared core. The host decides much of the rest:
@@ -58,7 +58,7 @@ Pacing alone puts our median at 1.9 ms, and [without it](page-path.md#the-second
 
 ## Faults at 180,000 pages/s
 
-**The failed pages came from the load generator**, which takes as much CPU as all nine nodes: 10 cores each.
+**In the two runs that we traced, the failed pages came from the load generator**, which takes as much CPU as all nine nodes: 10 cores each.
 
 1. It allocates gigabytes per second, and its heap was 4 GiB. After one slow collection its backlog made the next one slower. It then had 667 allocation stalls, which stopped it for up to 480 ms, while the
    nodes' loops were 44% busy. Its heap is now 16 GiB.
@@ -69,12 +69,15 @@ What remains is headroom. Without a fault, the nodes' loops run or wait for a co
 At 140,000 pages/s, 89% of the pages above 15 ms overlapped a long iteration, and the profile of those iterations was that of any other: sockets, copies and lookups.
 In a 500 ms stall during a restart, 1 of 67 samples was interpreted. So deoptimization costs little on the loop itself; its compilations compete for the cores.
 Lower priorities for background threads, with or without two cores for each node, left 0.9 to 1.0 million failed calls per run before the second fix, as did no change.
-Meeting the budget at this rate needs more than one such machine.
+After both fixes the client no longer refused calls for its own threads, but saturated nodes did, in two runs on contended hosts. We conclude that this rate needs more than one such machine.
 
 **Pages of a root with a write in flight** wait for the election when its leader pauses, and make the p99.9. Two followers that both hold an entry of the current term could
 infer that it is committed, and answer. We did not build that, because it breaks the leader's reads: the leader may not have the acknowledgements yet, and would then answer a later read
 without the write. Its witness would have to report the inference, and a client that probes the witness itself has no field for that. Instead a peer is now suspected after 400 ms, not 600,
-with heartbeats every 100 ms.
+with heartbeats every 100 ms. At 60,000 pages/s the longest write fell from 872 and 946 ms to 565.
+
+**A node's return** is now the worst moment at lower rates: up to 189 ms, 5 to 10 s after its restart. That is when it gets its leaderships back, all at once, and presumably serves them with code that is
+not compiled yet. Returning them over a longer time is untried.
 
 ## The first split of a giant seller
 
