@@ -131,3 +131,7 @@ refused and page p99 was 541 ms. That is a real miss. [node-overload.md](node-ov
 Two builds that ran at once both failed this test, because it always used ports 29900 to 29904. One could not bind; the clients and a restarting
 node of the other reached the foreign cluster and got `UNAUTHENTICATED`. A third run, started while those ports were still held, could not bind
 either. Run separately and unchanged, it passed in 54 s on 16 cores and in 158 s on 2. It now reserves its ports as the tests of `cli` do.
+
+## After the tree of members
+
+One default run on 6885d86, with seed 21 and six cores, passed every check: 23 rounds and 1,542,410 operations. No run of an hour was repeated on this code.
