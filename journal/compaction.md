@@ -33,4 +33,7 @@ We had measured only data that fits in memory. One run of `scripts/benchmark-col
 | 32,000 | 6,870 | 6,330 | 13.8 | 20.6 |
 
 After the load the data took 3.2 times the memory instead of 2.4. Disk reads fell from 21 to 4 KB per page over the three rates, which fits compactions that were still catching up.
-Cold data is the marketplace's real case, so c6bdf3a compresses every level again, at the price of the cheaper writes. The limiter with LZ4 was not measured.
+Cold data is the marketplace's real case, so c6bdf3a compresses every level again, at the price of the cheaper writes. Cold pages then reached 5,850, 5,690 and 7,040 per CPU-second, at a p99 of 4.2, 10.8 and 16.0 ms.
+
+The price was higher than we had thought: in memory, pages fell to 26,230-28,140 per CPU-second, and their worst windows rose to 30-64 ms. The limiter with LZ4 might keep the
+shorter tail without the cost to cold data. It has not been measured.
