@@ -36,7 +36,9 @@
     <slf4j.version>2.0.20</slf4j.version>
     <surefire.version>3.6.1</surefire.version>
     <!-- JVM options of Surefire and Failsafe. Both also forward each -D option of mvn, such as arcstore.testData. -->
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <!-- The test classes of a module run in one JVM per four cores, and at least one. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencyManagement>

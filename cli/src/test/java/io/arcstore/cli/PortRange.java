@@ -8,7 +8,7 @@ import java.net.ServerSocket;
 public final class PortRange implements AutoCloseable {
     private static final int PORT_COUNT = 16;
     private static final int FIRST_PORT = 24_400;
-    private static final int END_PORT = 25_000;
+    private static final int END_PORT = 32_000;
 
     private final ServerSocket reservation;
 
