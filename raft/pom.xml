@@ -15,4 +15,11 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.arcstore</groupId>
+      <artifactId>arcstore-model</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package io.arcstore.model;
 
+import io.arcstore.model.format.Tag;
 import java.util.List;
 
 /**
@@ -15,6 +16,7 @@ public sealed interface Split {
     int getReservedIdCount();
 
     /** Cuts at ascending {@code boundaries}. Those not strictly inside the arc are ignored. */
+    @Tag(522)
     record RangeSplit(long epoch, long firstArcId, List<Position> boundaries) implements Split {
         @Override
         public int getReservedIdCount() {
@@ -27,6 +29,7 @@ public sealed interface Split {
      * The rest of the root after the collection becomes one more arc, as do the other roots on either side.
      * A striped arc is not striped again.
      */
+    @Tag(62902)
     record StripeSplit(long epoch, long firstArcId, Position collection, int stripeCount) implements Split {
         @Override
         public int getReservedIdCount() {

@@ -1,6 +1,7 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Extent;
+import io.arcstore.model.format.Tag;
 
 /** Reads a fixed state of an arc in many replies. Each request is answered with a {@link Response.PieceResult}. */
 public sealed interface BackupRequest extends Request {
@@ -14,6 +15,7 @@ public sealed interface BackupRequest extends Request {
      * @param holdNanos how long the arc then commits nothing, which only its leader accepts; 0 releases that hold
      * @param isRetained whether the node keeps that state for {@link ReadCapturedArc}
      */
+    @Tag(57173)
     record CaptureArc(long arcId, Extent extent, long snapshotId, long holdNanos, boolean isRetained)
             implements BackupRequest {}
 
@@ -21,5 +23,6 @@ public sealed interface BackupRequest extends Request {
      * Scans a retained snapshot, or is refused with NOT_FOUND. A scan that reaches its end releases the snapshot, unless
      * its limit is 0, which only restarts the idle timeout.
      */
+    @Tag(50439)
     record ReadCapturedArc(long arcId, long snapshotId, long lastVersion, Scan scan) implements BackupRequest {}
 }

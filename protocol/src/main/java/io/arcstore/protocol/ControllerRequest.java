@@ -3,6 +3,7 @@ package io.arcstore.protocol;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
 import io.arcstore.model.access.AccessToken;
+import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,18 +15,22 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface ControllerRequest extends Request {
     /** Asks for a {@link Response.TopologyResult} that includes every epoch committed before this request. */
+    @Tag(49754)
     record ConfirmTopology(long baseEpoch) implements ControllerRequest {}
 
     /** Delivers the reports of a node and of those that it relays for. The answer is {@link Response.Done}. */
+    @Tag(27753)
     record SubmitReports(List<EncodedReport> reports) implements ControllerRequest {}
 
     /**
      * Changes the members and answers {@link ControllerResponse.Committed} while data has still to move. A dry run
      * changes nothing and answers {@link ControllerResponse.PlanPreview}.
      */
+    @Tag(56059)
     record ChangeMembers(MemberChange change, boolean isDryRun) implements ControllerRequest {}
 
     /** Replaces the settings that are not null, and answers {@link ControllerResponse.Committed}. */
+    @Tag(22743)
     record ChangeSettings(
             @Nullable Long migrationBytesPerSecond,
             @Nullable Long maxArcBytes,
@@ -37,6 +42,7 @@ public sealed interface ControllerRequest extends Request {
      * @param epoch the latest epoch that the caller has seen. If the members, the settings or the drain state changed
      *     later, a request that would have an effect gets CONDITION_FAILED, so a delayed copy cannot undo a later request.
      */
+    @Tag(35371)
     record Drain(long epoch, List<String> nodeIds) implements ControllerRequest {}
 
     /**
@@ -44,39 +50,49 @@ public sealed interface ControllerRequest extends Request {
      *
      * @param epoch as in {@link Drain}
      */
+    @Tag(9727)
     record Resume(long epoch) implements ControllerRequest {}
 
     /**
      * Asks for the {@link ControllerResponse.FenceProgress} of {@code epoch} or a later one. The answer comes when no
      * fence is pending, or after about a second.
      */
+    @Tag(53311)
     record AwaitFences(long epoch) implements ControllerRequest {}
 
     /** Asks every member for its status, and answers {@link ControllerResponse.DrainReport} for the drain of {@code epoch}. */
+    @Tag(13215)
     record CheckDrain(long epoch) implements ControllerRequest {}
 
     /** Takes the next step of a split and answers {@link ControllerResponse.SplitProgress}. It is repeated until complete. */
+    @Tag(40311)
     record SplitRoot(String coordinate, SplitLayout layout) implements ControllerRequest {}
 
     /** Asks for the {@link ControllerResponse.RootRanking}. */
+    @Tag(27292)
     record RankRoots() implements ControllerRequest {}
 
     /** The pieces that a {@link SplitRoot} asks for. */
     sealed interface SplitLayout {}
 
     /** Stripes above the highest child of a collection. */
+    @Tag(45737)
     record Stripes(int count) implements SplitLayout {}
 
     /** At least {@code count} pieces of a root, by cutting its largest piece into equal ranges. */
+    @Tag(25146)
     record EqualPieces(int count) implements SplitLayout {}
 
     /** Ranges that start at {@code children}, which need not exist. */
+    @Tag(7115)
     record Boundaries(List<String> children) implements SplitLayout {}
 
     /** Adds an access token, and answers {@link ControllerResponse.Committed}. */
+    @Tag(19292)
     record CreateToken(AccessToken token) implements ControllerRequest {}
 
     /** Revokes the token with {@code digest}, if there is one, and answers {@link ControllerResponse.Committed}. */
+    @Tag(50979)
     record RevokeToken(String digest) implements ControllerRequest {}
 
     /** What a {@link ChangeMembers} does. */
@@ -87,14 +103,18 @@ public sealed interface ControllerRequest extends Request {
      *
      * @param clusterId the cluster that the data directories of the nodes belong to, or null if they belong to none
      */
+    @Tag(62351)
     record AddNodes(@Nullable String clusterId, List<Member> members) implements MemberChange {}
 
     /** Moves every replica off the nodes, then bans their ids. */
+    @Tag(54421)
     record RemoveNodes(List<String> nodeIds) implements MemberChange {}
 
     /** Removes {@code oldNodeId} and gives its weight to the member {@code newNodeId}. */
+    @Tag(32701)
     record ReplaceNode(String oldNodeId, String newNodeId) implements MemberChange {}
 
     /** Sets the share of bytes and leaderships of a node, relative to the other weights. */
+    @Tag(6613)
     record SetWeight(String nodeId, double weight) implements MemberChange {}
 }

@@ -2,11 +2,13 @@ package io.arcstore.protocol;
 
 import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
+import io.arcstore.model.format.Tag;
 import java.util.List;
 
 /** An answer to a {@link ControllerRequest}. */
 public sealed interface ControllerResponse extends Response {
     /** The change is part of {@code epoch}. */
+    @Tag(2509)
     record Committed(long epoch) implements ControllerResponse {}
 
     /**
@@ -15,6 +17,7 @@ public sealed interface ControllerResponse extends Response {
      * @param splitCount how many arcs would be split first
      * @param storedBytes the logical size of all replicas
      */
+    @Tag(57179)
     record PlanPreview(long epoch, int splitCount, List<PlannedMove> moves, long storedBytes)
             implements ControllerResponse {}
 
@@ -25,6 +28,7 @@ public sealed interface ControllerResponse extends Response {
      * @param fencedArcCount the arcs that refuse writes, or will
      * @param pendingArcIds the arcs that have not yet reported the fence that was ordered
      */
+    @Tag(32666)
     record FenceProgress(
             long epoch, List<String> drainedNodeIds, int arcCount, int fencedArcCount, List<Long> pendingArcIds)
             implements ControllerResponse {
@@ -44,16 +48,20 @@ public sealed interface ControllerResponse extends Response {
      * @param laggingNodeIds the members that have not confirmed the epoch of the request
      * @param stopSafety whether {@code drainedNodeIds} can be stopped
      */
+    @Tag(25200)
     record DrainReport(List<String> drainedNodeIds, List<String> laggingNodeIds, StopSafety stopSafety)
             implements ControllerResponse {}
 
     /** The drain stays in force. */
+    @Tag(48513)
     record ResumeRefused(List<Blocker> blockers) implements ControllerResponse {}
 
     /** Whether the topology of {@code epoch} has the requested pieces. They move to other nodes afterwards. */
+    @Tag(7352)
     record SplitProgress(long epoch, boolean isComplete) implements ControllerResponse {}
 
     /** Estimates for the roots that stand out, in descending order. */
+    @Tag(48775)
     record RootRanking(List<HotRoot> hottest, List<LargeRoot> largest) implements ControllerResponse {
         public static final RootRanking EMPTY = new RootRanking(List.of(), List.of());
     }

@@ -2,6 +2,7 @@ package io.arcstore.protocol;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.format.Tag;
 
 /**
  * One operation of an atomic write. Each operation sees the effects of those before it.
@@ -16,10 +17,15 @@ public record Mutation(Kind kind, Position position, byte[] json, long expectedV
 
     /** A patch of an absent document fails with NOT_FOUND. A delete of one succeeds. */
     public enum Kind {
+        @Tag(14062)
         PUT,
+        @Tag(11438)
         PATCH,
+        @Tag(3666)
         DELETE,
+        @Tag(64026)
         DELETE_SUBTREE,
+        @Tag(61241)
         CHECK
     }
 

@@ -2,6 +2,7 @@ package io.arcstore.protocol;
 
 import io.arcstore.model.Position;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.format.Tag;
 import io.arcstore.raft.RaftMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,22 +16,28 @@ public sealed interface PeerMessage {
      * @param isReceiving whether the sender has recently heard from the receiver
      * @param leadershipDigest a hash of the arcs and terms in which the sender leads the receiver
      */
+    @Tag(5047)
     record Heartbeat(boolean isPeriodic, boolean isReceiving, NodeHealth health, long leadershipDigest)
             implements PeerMessage {}
 
     /** Sent when the digest of a heartbeat does not match; answered with {@link LedArcs}. */
+    @Tag(38637)
     record LeadershipQuery() implements PeerMessage {}
 
     /** The arcs in which the sender leads the receiver. */
+    @Tag(59071)
     record LedArcs(List<Long> arcIds) implements PeerMessage {}
 
     /** A consensus message of one arc. */
+    @Tag(4398)
     record Consensus(long arcId, RaftMessage message) implements PeerMessage {}
 
     /** Asks a witness about reads that have already arrived at the sender. {@code round} never repeats. */
+    @Tag(8154)
     record ReadProbe(long round, List<ProbeQuery> queries) implements PeerMessage {}
 
     /** One answer for each query of the probe, in order. */
+    @Tag(63696)
     record ReadProbeReply(long round, List<ProbeAnswer> answers) implements PeerMessage {}
 
     /**
@@ -38,6 +45,7 @@ public sealed interface PeerMessage {
      *
      * @param minIndex 0, or the index of a committed entry of the term {@code minTerm} that the snapshot must include
      */
+    @Tag(9623)
     record SnapshotRequest(
             long arcId,
             long transferId,
@@ -53,6 +61,7 @@ public sealed interface PeerMessage {
      * @param isUrgent whether the receiver must not yield, because the source could not keep the log tail for that long
      */
     @SuppressWarnings("ArrayRecordComponent")
+    @Tag(62353)
     record SnapshotChunk(
             long arcId,
             long transferId,
@@ -65,9 +74,11 @@ public sealed interface PeerMessage {
             implements PeerMessage {}
 
     /** Asks for a {@link TopologyUpdate}. */
+    @Tag(40781)
     record TopologyQuery(long baseEpoch) implements PeerMessage {}
 
     /** Committed changes of the topology. */
+    @Tag(54487)
     record TopologyUpdate(TopologyDelta delta) implements PeerMessage {}
 
     /**
@@ -75,14 +86,18 @@ public sealed interface PeerMessage {
      *
      * @param expectedEpoch a node below this epoch answers a second time when it has reached it
      */
+    @Tag(2640)
     record StatusQuery(long pollId, long expectedEpoch) implements PeerMessage {}
 
     /** Some of the answers to a {@link StatusQuery}. */
+    @Tag(51937)
     record StatusBatch(long pollId, List<EncodedStatus> statuses) implements PeerMessage {}
 
     /** A request that one node makes of another. */
+    @Tag(61025)
     record Call(long callId, Request request) implements PeerMessage {}
 
     /** The response to a {@link Call}. */
+    @Tag(43862)
     record CallReply(long callId, Response response) implements PeerMessage {}
 }

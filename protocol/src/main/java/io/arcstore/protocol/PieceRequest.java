@@ -3,6 +3,7 @@ package io.arcstore.protocol;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.format.Tag;
 import java.util.List;
 
 /**
@@ -20,22 +21,28 @@ public sealed interface PieceRequest extends Request {
      *
      * @param holdNanos how long a leader then commits nothing on behalf of {@code holdId}; 0 releases that hold
      */
+    @Tag(56035)
     record ReadPiece(long arcId, Extent extent, Position root, List<Scan> scans, long holdId, long holdNanos)
             implements PieceRequest {}
 
     /** A linearizable read of one piece, without a hold. It is answered with a {@link Response.PieceResult}. */
+    @Tag(36571)
     record ReadSinglePiece(long arcId, Extent extent, Position root, List<Scan> scans) implements PieceRequest {}
 
     /** The first phase of a transaction, answered with a {@link Response.VoteResult}. */
+    @Tag(32328)
     record PreparePiece(long arcId, Extent extent, TransactionId id, List<List<Mutation>> writes)
             implements PieceRequest {}
 
     /** The second phase of a transaction. */
+    @Tag(11027)
     record FinishPiece(long arcId, Extent extent, TransactionId id, Decision decision) implements PieceRequest {}
 
     /** Seals {@code interval} of a piece. The answer is {@link Response.Done} if it is empty and now sealed. */
+    @Tag(62710)
     record SealPiece(long arcId, Extent extent, Position root, Interval interval) implements PieceRequest {}
 
     /** From a sealed piece to the home arc: opens the transaction that unseals the piece at {@code position}. */
+    @Tag(15978)
     record UnsealPiece(long arcId, Extent extent, Position root, Position position) implements PieceRequest {}
 }

@@ -3,6 +3,7 @@ package io.arcstore.protocol;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Position;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,15 +33,18 @@ public sealed interface Request
      *
      * @param arcEpoch {@link Arc#getEpoch} of the descriptor that the sender routed by
      */
+    @Tag(52624)
     record Read(long arcId, long arcEpoch, @Nullable Position root, List<Scan> scans) implements Request {}
 
     /**
      * A read whose sender also sends a {@link Probe} to {@code witnessId}. A leader that forms a quorum with that node answers with a
      * {@link Response.TentativeResult}. Any other node treats it as {@code read}.
      */
+    @Tag(43475)
     record TentativeRead(Read read, String witnessId) implements Request {}
 
     /** Asks a witness for a {@link Response.ProbeResult}. */
+    @Tag(54028)
     record Probe(long arcId) implements Request {}
 
     /**
@@ -58,6 +62,7 @@ public sealed interface Request
      * @param isRetry whether an earlier attempt may have been applied: it had no answer, or OUTCOME_UNKNOWN. From then
      *     on the sender reports only a result, a final refusal or OUTCOME_UNKNOWN.
      */
+    @Tag(25408)
     record Write(
             long arcId,
             long arcEpoch,
@@ -70,23 +75,29 @@ public sealed interface Request
             implements Request {}
 
     /** Asks any node for a {@link Response.TopologyResult} since {@code baseEpoch}. Its epoch may be older than that. */
+    @Tag(328)
     record GetTopology(long baseEpoch) implements Request {}
 
     /** Asks a node for its own {@link Response.NodeStatus}. */
+    @Tag(11890)
     record GetNodeStatus() implements Request {}
 
     /** Asks a node to pass reports on towards the controller. {@link Response.Done} means only that it has queued them. */
+    @Tag(18942)
     record RelayReports(List<EncodedReport> reports) implements Request {}
 
     /** Creates the cluster on a node that belongs to none. Repeating it with the same cluster id has no effect. */
+    @Tag(3341)
     record Initialize(TopologyDelta topology) implements Request {}
 
     /** For one minute, lets the arcs of the node recover without {@code nodeIds} and without the controller. */
+    @Tag(41201)
     record DeclareNodesLost(List<String> nodeIds) implements Request {}
 
     /**
      * Asks the process of a node for its {@link Response.NodeDescription}. It announces an {@link Initialize}, so the
      * node stops trying to join for a while: a node that has joined creates no arcs.
      */
+    @Tag(45327)
     record DescribeNode() implements Request {}
 }

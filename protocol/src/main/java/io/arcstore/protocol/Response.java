@@ -5,6 +5,7 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public sealed interface Response
      * @param appliedIndex a log index of the addressed arc, for the floor index of later writes
      * @param nodes every node that took part
      */
+    @Tag(46858)
     record ReadResult(long topologyEpoch, long appliedIndex, List<String> nodes, List<ScanResult> results)
             implements Response {}
 
@@ -44,12 +46,15 @@ public sealed interface Response
      * A result that may be stale. It is linearizable only together with a {@link ProbeResult} for the same arc that was requested
      * after the read began, has {@code witnessToken}, and has a term of at most {@code leaderTerm}.
      */
+    @Tag(42069)
     record TentativeResult(ReadResult result, long leaderTerm, long witnessToken) implements Response {}
 
     /** The replica instance on a witness, and its term. The token is 0 if the node has no replica. */
+    @Tag(20830)
     record ProbeResult(long token, long term) implements Response {}
 
     /** The write is durable. Every document that it stored has {@code version}. */
+    @Tag(42419)
     record WriteResult(long topologyEpoch, long appliedIndex, long version) implements Response {}
 
     /**
@@ -60,6 +65,7 @@ public sealed interface Response
      * @param leaderHint the node believed to lead the addressed arc
      * @param routes descriptors that may be newer than those of the caller, and than any topology
      */
+    @Tag(6608)
     record Refusal(
             ErrorCode code,
             String message,
@@ -76,9 +82,11 @@ public sealed interface Response
     }
 
     /** A topology, or a part of one. */
+    @Tag(22705)
     record TopologyResult(TopologyDelta delta) implements Response {}
 
     /** The current state of one node. {@code clusterId} is null, and {@code epoch} 0, before it belongs to a cluster. */
+    @Tag(33726)
     record NodeStatus(
             String nodeId,
             @Nullable String clusterId,
@@ -89,9 +97,11 @@ public sealed interface Response
             implements Response {}
 
     /** Success without a result. */
+    @Tag(38786)
     record Done() implements Response {}
 
     /** The configuration of a node. {@code clusterId} is null before it belongs to a cluster. */
+    @Tag(16530)
     record NodeDescription(Member member, @Nullable String clusterId) implements Response {}
 
     /**
@@ -99,6 +109,7 @@ public sealed interface Response
      *
      * @param leaderHint where to send the next read, because only the leader can hold commits
      */
+    @Tag(43448)
     record PieceResult(
             long lastVersion,
             List<String> nodes,
@@ -106,5 +117,6 @@ public sealed interface Response
             @Nullable String leaderHint) implements Response {}
 
     /** The piece is prepared. */
+    @Tag(22319)
     record VoteResult(Vote vote) implements Response {}
 }

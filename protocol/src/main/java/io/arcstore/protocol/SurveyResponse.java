@@ -3,6 +3,7 @@ package io.arcstore.protocol;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
+import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ public sealed interface SurveyResponse extends Response {
      * @param collection the deepest ancestor of a large part of {@code positions}, or null if there is none
      * @param lastPosition the highest stored position of the arc below {@code collection}
      */
+    @Tag(22621)
     record WriteSurvey(
             Arc arc,
             List<Position> positions,
@@ -26,6 +28,7 @@ public sealed interface SurveyResponse extends Response {
      * @param rootUsage the part of {@code root} that is in the arc
      * @param positions ascending positions of {@code root}, at about equal distances in size
      */
+    @Tag(29333)
     record SizeSurvey(Arc arc, Usage arcUsage, @Nullable Position root, Usage rootUsage, List<Position> positions)
             implements SurveyResponse {}
 }

@@ -1,5 +1,6 @@
 package io.arcstore.raft;
 
+import io.arcstore.model.format.Tag;
 import java.util.List;
 
 /** A message between two replicas of one group. It may be lost, delayed, duplicated or reordered. */
@@ -12,6 +13,7 @@ public sealed interface RaftMessage {
      * @param retainIndex the index up to which no replica needs entries any more
      * @param isLogStart whether the leader holds no entry before these, so that a mismatch needs a snapshot
      */
+    @Tag(52851)
     record Append(
             long term,
             long previousIndex,
@@ -27,19 +29,24 @@ public sealed interface RaftMessage {
      *
      * @param hasApplyBacklog see {@link RaftHost#hasApplyBacklog}
      */
+    @Tag(53705)
     record AppendAccepted(long term, long token, long matchIndex, long commitIndex, boolean hasApplyBacklog)
             implements RaftMessage {}
 
     /** The log did not match at {@code previousIndex}. The leader should continue after {@code hintIndex}. */
+    @Tag(51629)
     record AppendRejected(long term, long token, long previousIndex, long hintIndex) implements RaftMessage {}
 
     /** A request for a vote in {@code term}. {@code round} is random, and ties replies to one attempt of one instance. */
+    @Tag(25641)
     record VoteRequest(long term, long round, boolean isPreVote, long lastIndex, long lastTerm)
             implements RaftMessage {}
 
     /** The answer of the instance {@code token}, whose own term is {@code term}. */
+    @Tag(45311)
     record VoteReply(long term, long round, long token, boolean isGranted) implements RaftMessage {}
 
     /** Asks an up-to-date follower to start an election at once, to transfer the leadership. */
+    @Tag(27685)
     record TimeoutNow(long term) implements RaftMessage {}
 }

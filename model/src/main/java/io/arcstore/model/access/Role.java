@@ -1,11 +1,15 @@
 package io.arcstore.model.access;
 
+import io.arcstore.model.format.Tag;
 import java.util.Locale;
 
 /** What a token may do. Each role includes those before it. */
 public enum Role {
+    @Tag(20912)
     READ,
+    @Tag(23375)
     WRITE,
+    @Tag(2203)
     ADMIN;
 
     /** Returns the name in commands and messages. */

@@ -5,6 +5,7 @@ import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
+import io.arcstore.model.format.Tag;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
@@ -23,38 +24,50 @@ public sealed interface Command {
      *
      * @param timeMillis the clock of the leader, which decides only how long the result is kept for retries
      */
+    @Tag(52869)
     record ApplyWrite(long timeMillis, Request.Write write) implements Command {}
 
     /** Sets the write fence. It has no effect while a transaction is open, and is then proposed again. */
+    @Tag(17372)
     record SetFence(Fence fence) implements Command {}
 
     /** Evicts the write results that have expired. With {@code isUrgent}, those of request ids expire sooner. */
+    @Tag(32771)
     record EvictResults(long timeMillis, boolean isUrgent) implements Command {}
 
     /** Evicts the results of request ids, except for the newest {@code maxCount}. */
+    @Tag(11776)
     record TrimResults(int maxCount) implements Command {}
 
     /** Splits the arc, and makes {@code leader} lead the new arcs. It has no effect while a transaction is open. */
+    @Tag(44540)
     record SplitArc(Split split, Voter leader) implements Command {}
 
     /** On the home arc: opens one transaction for those of the cross-arc {@code writes} of one root that have no result. */
+    @Tag(61968)
     record BeginTransaction(long timeMillis, List<Request.Write> writes) implements Command {}
 
     /** On a participant: evaluates its part of a transaction, and locks the root until {@link FinishTransaction}. */
+    @Tag(53310)
     record PrepareTransaction(TransactionId id, Extent extent, List<List<Mutation>> writes) implements Command {}
 
     /** On the home arc: evaluates its own part and decides, given the combined vote of the participants. */
+    @Tag(26874)
     record DecideTransaction(TransactionId id, long timeMillis, Vote vote) implements Command {}
 
     /** On a participant: applies its part of the committed writes, and discards the rest. */
+    @Tag(24508)
     record FinishTransaction(TransactionId id, Extent extent, Decision decision) implements Command {}
 
     /** On the home arc: closes the transaction, after every participant has finished. */
+    @Tag(27471)
     record ForgetTransaction(TransactionId id) implements Command {}
 
     /** On a piece other than the home arc: adds {@code interval} to its {@link Seals}, if it is empty and not locked. */
+    @Tag(24930)
     record SealInterval(Extent extent, Interval interval) implements Command {}
 
     /** On the home arc: opens a transaction that changes no document, with the piece at {@code position}. */
+    @Tag(6397)
     record BeginUnsealing(Position root, Position position) implements Command {}
 }

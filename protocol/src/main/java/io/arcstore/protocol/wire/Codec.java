@@ -1,5 +1,6 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.format.Tag;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,8 +14,8 @@ import java.util.Objects;
  *
  * <p>A record is its components in order, without names. A component is a {@code long}, {@code int}, {@code boolean},
  * {@code double} (or their boxes), {@code String}, {@code byte[]}, {@code List}, enum, record or sealed interface, and
- * may be {@code @Nullable}. A sealed subtype or enum constant is tagged with a hash of its simple name: adding or
- * reordering them keeps the format, renaming them does not. A type may contain itself only through a sealed interface.
+ * may be {@code @Nullable}. A sealed subtype or enum constant needs a {@link Tag}, so no name or
+ * declaration order is part of the format. A type may contain itself only through a sealed interface.
  *
  * <p>Decoding throws only {@link MalformedMessageException}, allocates in proportion to the input, and returns
  * unmodifiable lists and values that do not refer to the input.

@@ -1,7 +1,7 @@
 package io.arcstore.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +11,18 @@ import org.jspecify.annotations.Nullable;
 record EnumCodec(Class<?> type, List<Enum<?>> constants, TagTable tags) implements ValueCodec {
     static EnumCodec create(Class<?> type) {
         List<Enum<?>> constants = List.of((Enum<?>[]) type.getEnumConstants());
-        List<String> names = new ArrayList<>();
-        for (Enum<?> constant : constants) {
-            names.add(constant.name());
+        return new EnumCodec(
+                type,
+                constants,
+                new TagTable(type, constants.stream().map(EnumCodec::getField).toList()));
+    }
+
+    private static Field getField(Enum<?> constant) {
+        try {
+            return constant.getDeclaringClass().getField(constant.name());
+        } catch (NoSuchFieldException e) {
+            throw new UnsupportedTypeError("cannot access the constant " + constant, e);
         }
-        return new EnumCodec(type, constants, new TagTable(type, names));
     }
 
     @Override

@@ -1,10 +1,13 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.format.Tag;
+
 /** The first frame of a connection, from the side that opened it. {@code toString} omits the token. */
 public sealed interface Hello {
     String token();
 
     /** Opens a connection for {@link RequestFrame}s. */
+    @Tag(42908)
     record Client(String token) implements Hello {
         @Override
         public String toString() {
@@ -19,6 +22,7 @@ public sealed interface Hello {
      * @param targetNodeId the node that the sender expects; any other node refuses
      * @param isBulk whether the connection carries only snapshot chunks, which must not delay other messages
      */
+    @Tag(58791)
     record Peer(String token, String nodeId, String address, String targetNodeId, boolean isBulk) implements Hello {
         @Override
         public String toString() {

@@ -16,13 +16,11 @@ record SealedCodec(Class<?> type, Map<Class<?>, Integer> indexes, List<LazyCodec
         collectLeaves(type, leaves);
         IdentityHashMap<Class<?>, Integer> indexes = new IdentityHashMap<>();
         List<LazyCodec> subtypes = new ArrayList<>();
-        List<String> names = new ArrayList<>();
         for (Class<?> leaf : leaves) {
             indexes.put(leaf, subtypes.size());
             subtypes.add(new LazyCodec(leaf));
-            names.add(leaf.getSimpleName());
         }
-        return new SealedCodec(type, indexes, subtypes, new TagTable(type, names));
+        return new SealedCodec(type, indexes, subtypes, new TagTable(type, leaves));
     }
 
     private static void collectLeaves(Class<?> type, List<Class<?>> leaves) {

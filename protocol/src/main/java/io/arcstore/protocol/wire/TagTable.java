@@ -1,26 +1,38 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.format.Tag;
 import io.netty.buffer.ByteBuf;
+import java.lang.reflect.AnnotatedElement;
+import java.util.Arrays;
 import java.util.List;
 
-/** The 16-bit tags of the alternatives of a type. A tag depends only on the name of its alternative. */
+/** The 16-bit {@link Tag}s of the variants of a sealed interface, or of the constants of an enum. */
 final class TagTable {
     private final Class<?> type;
     private final int[] tags;
 
-    TagTable(Class<?> type, List<String> names) {
+    TagTable(Class<?> type, List<? extends AnnotatedElement> variants) {
         this.type = type;
-        this.tags = new int[names.size()];
+        this.tags = new int[variants.size()];
+        Arrays.fill(tags, -1);
         for (int index = 0; index < tags.length; index++) {
-            // The algorithm of String.hashCode is part of the Java specification.
-            int hash = names.get(index).hashCode();
-            tags[index] = (hash ^ (hash >>> 16)) & 0xFFFF;
-            int firstIndex = findIndex(tags[index]);
-            if (firstIndex != index) {
-                throw new UnsupportedTypeError(names.get(firstIndex) + " and " + names.get(index) + " of " + type
-                        + " have the same tag " + tags[index] + "; rename the newer one");
+            AnnotatedElement variant = variants.get(index);
+            Tag tag = variant.getAnnotation(Tag.class);
+            if (tag == null || tag.value() < 0 || tag.value() > Tag.MAX_VALUE) {
+                throw createTagError(variant, "has no tag from 0 to " + Tag.MAX_VALUE);
             }
+            int otherIndex = findIndex(tag.value());
+            if (otherIndex >= 0) {
+                throw createTagError(variant, "has the same tag " + tag.value() + " as " + variants.get(otherIndex));
+            }
+            tags[index] = tag.value();
         }
+    }
+
+    /** The suggested tag is a hash, so that variants added on different branches rarely collide. */
+    private static UnsupportedTypeError createTagError(AnnotatedElement variant, String problem) {
+        return new UnsupportedTypeError(variant + " " + problem + "; annotate the new variant with @Tag("
+                + Math.floorMod(variant.toString().hashCode(), Tag.MAX_VALUE) + ") from " + Tag.class.getPackageName());
     }
 
     void writeTag(int index, ByteBuf output) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.arcstore.model.Position;
+import io.arcstore.model.format.Tag;
 import io.arcstore.protocol.PeerFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -32,24 +33,35 @@ class CodecTest {
     record Unsupported(Map<String, String> map) {}
 
     sealed interface Tree {
+        @Tag(1)
         record Leaf() implements Tree {}
 
+        @Tag(2)
         record Branch(Tree child) implements Tree {}
     }
 
     sealed interface ExtendedTree {
+        @Tag(3)
         record Twig(String name) implements ExtendedTree {}
 
         sealed interface Group extends ExtendedTree {}
 
-        record Branch(ExtendedTree child) implements Group {}
+        @Tag(2)
+        record RenamedBranch(ExtendedTree child) implements Group {}
 
+        @Tag(1)
         record Leaf() implements Group {}
     }
 
     enum Colliding {
-        AP,
-        B1
+        @Tag(1)
+        FIRST,
+        @Tag(1)
+        SECOND
+    }
+
+    sealed interface Untagged {
+        record Variant() implements Untagged {}
     }
 
     @ParameterizedTest
@@ -167,15 +179,18 @@ class CodecTest {
     }
 
     @Test
-    void addingReorderingAndGroupingSubtypesKeepsTheFormat() {
+    void addingRenamingReorderingAndGroupingSubtypesKeepsTheFormat() {
         byte[] bytes = Codec.of(Tree.class).encode(new Tree.Branch(new Tree.Leaf()));
         assertThat(Codec.of(ExtendedTree.class).decode(bytes))
-                .isEqualTo(new ExtendedTree.Branch(new ExtendedTree.Leaf()));
+                .isEqualTo(new ExtendedTree.RenamedBranch(new ExtendedTree.Leaf()));
     }
 
     @Test
     void unsupportedDeclarationsAreNamed() {
-        assertThatThrownBy(() -> Codec.of(Colliding.class).encode(Colliding.AP)).hasMessageContaining("AP and B1");
+        assertThatThrownBy(() -> Codec.of(Colliding.class).encode(Colliding.FIRST))
+                .hasMessageContainingAll("SECOND has the same tag 1", "FIRST");
+        assertThatThrownBy(() -> Codec.of(Untagged.class).encode(new Untagged.Variant()))
+                .hasMessageMatching(".*Variant has no tag.*@Tag\\(\\d+\\).*");
         assertThatThrownBy(() -> Codec.of(Unsupported.class).describeSchema()).hasMessageContaining("java.util.Map");
     }
 

@@ -58,6 +58,8 @@ class ArchitectureTest {
         for (String module : MODULES) {
             layers = layers.layer(module).definedBy("io.arcstore." + module + "..");
         }
+        layers = layers.ignoreDependency(
+                resideInAnyPackage("io.arcstore.raft.."), resideInAnyPackage("io.arcstore.model.format"));
         layers = layers.whereLayer("model").mayNotAccessAnyLayer();
         layers = layers.whereLayer("raft").mayNotAccessAnyLayer();
         layers = layers.whereLayer("protocol").mayOnlyAccessLayers("model", "raft");
