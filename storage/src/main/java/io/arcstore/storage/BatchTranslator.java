@@ -82,6 +82,7 @@ final class BatchTranslator {
                 case DeleteDocument(long arcId, int lane, Position position) ->
                     changeDocument(arcId, lane, new Change(position, null));
                 case DeleteInterval deletion -> deleteInterval(deletion);
+                case StoreOperation.MarkDamaged mark -> throw new CorruptDataException("cannot store " + mark);
                 case PutMetadata(byte[] key, byte[] value) ->
                     target.put(database.metadata(), encodeMetadataKey(key), value);
                 case DeleteMetadata(byte[] key) -> target.delete(database.metadata(), encodeMetadataKey(key));

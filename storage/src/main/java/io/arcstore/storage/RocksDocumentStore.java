@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -162,6 +163,19 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     public boolean isUsageExact(long arcId) {
         UsageCounter counter = usage.findPublished(arcId);
         return counter == null || counter.isExact();
+    }
+
+    @Override
+    public boolean hasDamage() {
+        return false;
+    }
+
+    @Override
+    public void verifyFiles(long bytesPerSecond, IntConsumer callback) {
+        bulkReader.submitTask(() -> {
+            database.rocks().verifyChecksum();
+            dispatcher.dispatchCallback(() -> callback.accept(0));
+        });
     }
 
     /** Stops every thread. Batches that were not flushed may be lost, as in a crash: the log still has them. */

@@ -49,6 +49,11 @@ final class RocksView implements StoreView, AutoCloseable {
                         interval, emptyIntervals, isDescending, part -> openRocksCursor(lane, part, isDescending));
     }
 
+    @Override
+    public @Nullable Interval findDamagedInterval(int lane, Interval interval) {
+        return null;
+    }
+
     RocksCursor openRocksCursor(int lane, Interval interval, boolean isDescending) {
         RocksCursor cursor =
                 new RocksCursor(rocks, readOptions, new KeyRange(lane, interval), isDescending, tombstoneListener);

@@ -5,11 +5,15 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /**
  * The applied state of all arcs of a node: documents by lane and position, and metadata by key. Writes, snapshots and
  * flushes take effect in call order. After a crash it holds a prefix of the written batches that includes everything
  * flushed. A failed write stops the node.
+ *
+ * <p>Damage to its files does not. The store marks the positions whose content it has lost as damaged, durably, and a
+ * {@link StoreView} refuses to read them. Each {@link StoreOperation.DocumentChange} removes the mark from its positions.
  */
 public interface DocumentStore extends StoreReader {
     /** A read of a view that holds exactly the first {@code batchCount} batches written since the store was opened. */
@@ -45,4 +49,13 @@ public interface DocumentStore extends StoreReader {
 
     /** Returns false while {@link #getUsage} is only an estimate, because the store is still measuring the arc. */
     boolean isUsageExact(long arcId);
+
+    /** Returns whether any position is marked as damaged, as of the batches written. */
+    boolean hasDamage();
+
+    /**
+     * Reads every file at up to {@code bytesPerSecond} and marks what is unreadable. {@code callback} then gets the number of
+     * damaged files. A call does not wait for an earlier one with a lower rate.
+     */
+    void verifyFiles(long bytesPerSecond, IntConsumer callback);
 }

@@ -23,6 +23,9 @@ public sealed interface StoreOperation {
     /** Deletes any number of documents, and updates the usage of {@code arcId} if that is tracked. */
     record DeleteInterval(long arcId, int lane, Interval interval) implements DocumentChange {}
 
+    /** Marks the content of a non-empty {@code interval} as unknown, until later changes define it. */
+    record MarkDamaged(int lane, Interval interval) implements StoreOperation {}
+
     /** Inserts or replaces a metadata value. */
     record PutMetadata(byte[] key, byte[] value) implements StoreOperation {}
 

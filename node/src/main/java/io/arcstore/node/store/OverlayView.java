@@ -64,6 +64,11 @@ final class OverlayView implements StoreView {
                 isDescending);
     }
 
+    @Override
+    public @Nullable Interval findDamagedInterval(int intervalLane, Interval interval) {
+        return stored.findDamagedInterval(intervalLane, interval);
+    }
+
     private void checkLane(int requestedLane) {
         if (requestedLane != lane) {
             throw new IllegalArgumentException("lane is " + requestedLane + "; this view holds only lane " + lane);

@@ -83,6 +83,11 @@ class OverlayViewTest {
 
     private record MapView(NavigableMap<Position, StoredDocument> documents) implements StoreView {
         @Override
+        public Interval findDamagedInterval(int lane, Interval interval) {
+            return null;
+        }
+
+        @Override
         public StoredDocument findDocument(int lane, Position position) {
             return documents.get(position);
         }

@@ -1,34 +1,43 @@
 package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.DocumentCursor;
 import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreOperation.MarkDamaged;
 import io.arcstore.node.port.StoreView;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /** One immutable version of the documents of a store. Versions share their structure. */
 public final class DocumentTable implements StoreView {
-    static final DocumentTable EMPTY = new DocumentTable(List.of());
+    static final DocumentTable EMPTY = new DocumentTable(List.of(), List.of());
 
     private final List<TreePMap<Position, StoredDocument>> lanes;
 
-    private DocumentTable(List<TreePMap<Position, StoredDocument>> lanes) {
+    private final List<MarkDamaged> marks;
+
+    private DocumentTable(List<TreePMap<Position, StoredDocument>> lanes, List<MarkDamaged> marks) {
         this.lanes = lanes;
+        this.marks = marks;
     }
 
     @Override
     public @Nullable StoredDocument findDocument(int lane, Position position) {
+        checkIntact(lane, Interval.ofDocument(position));
         return lane < lanes.size() ? lanes.get(lane).get(position) : null;
     }
 
@@ -37,7 +46,20 @@ public final class DocumentTable implements StoreView {
         if (interval.isEmpty()) {
             throw new IllegalArgumentException("the interval of a cursor must not be empty, but is " + interval);
         }
-        return new Cursor(getRange(lane, interval), isDescending);
+        return new Cursor(lane, interval, isDescending);
+    }
+
+    @Override
+    public @Nullable Interval findDamagedInterval(int lane, Interval interval) {
+        return marks.stream()
+                .filter(mark -> mark.lane() == lane && mark.interval().overlaps(interval))
+                .map(mark -> mark.interval().intersect(interval))
+                .min(Comparator.comparing(Interval::start))
+                .orElse(null);
+    }
+
+    boolean hasDamage() {
+        return !marks.isEmpty();
     }
 
     public List<StoredDocument> getDocuments(int lane, Interval interval) {
@@ -59,16 +81,25 @@ public final class DocumentTable implements StoreView {
 
     /** Returns the table after {@code operation}: this one if it does not concern documents. */
     DocumentTable apply(StoreOperation operation) {
+        if (operation instanceof MarkDamaged mark) {
+            List<MarkDamaged> others = removeMarks(mark.lane(), mark.interval()).marks;
+            return new DocumentTable(
+                    lanes, Stream.concat(others.stream(), Stream.of(mark)).toList());
+        }
         return switch (operation) {
             case StoreOperation.PutDocument put ->
-                changeLane(put.lane(), lane -> lane.plus(put.document().position(), put.document()));
+                changeLane(put.lane(), lane -> lane.plus(put.document().position(), put.document()))
+                        .removeMarks(
+                                put.lane(), Interval.ofDocument(put.document().position()));
             case StoreOperation.DeleteDocument delete ->
-                changeLane(delete.lane(), lane -> lane.minus(delete.position()));
+                changeLane(delete.lane(), lane -> lane.minus(delete.position()))
+                        .removeMarks(delete.lane(), Interval.ofDocument(delete.position()));
             case StoreOperation.DeleteInterval delete ->
                 changeLane(
-                        delete.lane(),
-                        lane -> lane.minusAll(
-                                getRange(delete.lane(), delete.interval()).keySet()));
+                                delete.lane(),
+                                lane -> lane.minusAll(getRange(delete.lane(), delete.interval())
+                                        .keySet()))
+                        .removeMarks(delete.lane(), delete.interval());
             default -> this;
         };
     }
@@ -79,7 +110,29 @@ public final class DocumentTable implements StoreView {
             copy.add(TreePMap.empty());
         }
         copy.set(lane, change.apply(copy.get(lane)));
-        return new DocumentTable(copy);
+        return new DocumentTable(copy, marks);
+    }
+
+    private DocumentTable removeMarks(int lane, Interval interval) {
+        if (marks.isEmpty()) {
+            return this;
+        }
+        List<MarkDamaged> remaining = new ArrayList<>();
+        for (MarkDamaged mark : marks) {
+            IntervalSet parts = IntervalSet.copyOf(List.of(mark.interval()));
+            if (mark.lane() == lane) {
+                parts.remove(interval);
+            }
+            parts.toList().forEach(part -> remaining.add(new MarkDamaged(mark.lane(), part)));
+        }
+        return new DocumentTable(lanes, remaining);
+    }
+
+    private void checkIntact(int lane, Interval interval) {
+        Interval damaged = marks.isEmpty() ? null : findDamagedInterval(lane, interval);
+        if (damaged != null) {
+            throw new DamagedDataException(damaged + " of lane " + lane + " is damaged");
+        }
     }
 
     private NavigableMap<Position, StoredDocument> getRange(int lane, Interval interval) {
@@ -88,7 +141,9 @@ public final class DocumentTable implements StoreView {
                 : lanes.get(lane).subMap(interval.start(), true, interval.end(), false);
     }
 
-    private static final class Cursor implements DocumentCursor {
+    private final class Cursor implements DocumentCursor {
+        private final int lane;
+        private final Interval interval;
         private final NavigableMap<Position, StoredDocument> range;
         private final boolean isDescending;
 
@@ -97,8 +152,10 @@ public final class DocumentTable implements StoreView {
 
         private @Nullable StoredDocument current;
 
-        Cursor(NavigableMap<Position, StoredDocument> range, boolean isDescending) {
-            this.range = range;
+        Cursor(int lane, Interval interval, boolean isDescending) {
+            this.lane = lane;
+            this.interval = interval;
+            this.range = getRange(lane, interval);
             this.isDescending = isDescending;
             this.boundary = isDescending ? Position.MAX.getSubtreeEnd() : Position.MIN;
         }
@@ -108,10 +165,16 @@ public final class DocumentTable implements StoreView {
             Map.Entry<Position, StoredDocument> entry =
                     isDescending ? range.lowerEntry(boundary) : range.ceilingEntry(boundary);
             current = entry == null ? null : entry.getValue();
+            Interval passed = isDescending
+                    ? new Interval(entry == null ? interval.start() : entry.getKey(), boundary)
+                    : new Interval(
+                            boundary,
+                            entry == null ? interval.end() : entry.getKey().getSuccessor());
+            checkIntact(lane, passed.intersect(interval));
             if (entry == null) {
                 return null;
             }
-            boundary = isDescending ? entry.getKey() : entry.getKey().getSuccessor();
+            boundary = isDescending ? passed.start() : passed.end();
             return entry.getKey();
         }
 

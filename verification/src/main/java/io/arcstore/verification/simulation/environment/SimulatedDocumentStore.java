@@ -2,11 +2,15 @@ package io.arcstore.verification.simulation.environment;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Stripe;
 import io.arcstore.model.Usage;
 import io.arcstore.node.port.DocumentImport;
 import io.arcstore.node.port.DocumentStore;
 import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreOperation.MarkDamaged;
 import io.arcstore.node.port.StoreOperation.TrackUsage;
 import io.arcstore.node.port.StoreSnapshot;
 import io.arcstore.node.port.StoreView;
@@ -17,14 +21,20 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An in-memory document store. A read runs later, on any version from the last one reported as written when it was
  * requested to the newest. A crash keeps any prefix of the batches that includes the flushed ones, and any later import.
+ * Injected damage is latent until a read or a verification meets it. It is marked some time later, which also fails the open snapshots.
  */
 public final class SimulatedDocumentStore implements DocumentStore {
     private static final long MAX_MEASUREMENT_NANOS = 200 * MILLISECOND;
+
+    private static final long MAX_SALVAGE_NANOS = 300 * MILLISECOND;
 
     private record Version(List<StoreOperation> batch, DocumentTable documents) {}
 
@@ -36,6 +46,8 @@ public final class SimulatedDocumentStore implements DocumentStore {
     private final List<Version> versions = new ArrayList<>();
     private final Map<Long, TrackedArc> trackedArcs = new TreeMap<>();
     private final List<Integer> importIndexes = new ArrayList<>();
+    private final List<Integer> salvageIndexes = new ArrayList<>();
+    private final List<MarkDamaged> latentDamage;
     private int visibleIndex;
     private int durableIndex;
     private int openSnapshotCount;
@@ -43,6 +55,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
     SimulatedDocumentStore(StoreContent initialContent, SimulatedDisk disk) {
         this.disk = disk;
         this.initialContent = initialContent;
+        this.latentDamage = new ArrayList<>(initialContent.latentDamage);
         versions.add(new Version(List.of(), initialContent.documents));
         initialContent.trackedArcs.forEach(
                 (arcId, track) -> trackedArcs.put(arcId, new TrackedArc(track, Usage.ZERO, true)));
@@ -70,7 +83,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
         versions.add(new Version(List.copyOf(batch), documents));
         int index = versions.size() - 1;
         disk.completeStoreWrite(documentBytes, () -> {
-            visibleIndex = index;
+            visibleIndex = Math.max(visibleIndex, index);
             onWritten.run();
         });
     }
@@ -108,7 +121,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
     public void flush(Runnable onDurable) {
         int index = versions.size() - 1;
         disk.completeStoreSync(() -> {
-            durableIndex = index;
+            durableIndex = Math.max(durableIndex, index);
             onDurable.run();
         });
     }
@@ -119,10 +132,10 @@ public final class SimulatedDocumentStore implements DocumentStore {
         runRead(
                 () -> {
                     int index = disk.random.drawBoundaryBiased(oldestIndex, versions.size() - 1);
-                    long importCount = importIndexes.stream()
-                            .filter(importIndex -> importIndex <= index)
+                    long internalCount = Stream.concat(importIndexes.stream(), salvageIndexes.stream())
+                            .filter(internalIndex -> internalIndex <= index)
                             .count();
-                    return task.run(versions.get(index).documents(), index - importCount);
+                    return task.run(addLatentDamage(versions.get(index).documents()), index - internalCount);
                 },
                 callback);
     }
@@ -149,6 +162,31 @@ public final class SimulatedDocumentStore implements DocumentStore {
         return tracked == null || tracked.isExact();
     }
 
+    @Override
+    public boolean hasDamage() {
+        return versions.get(visibleIndex).documents().hasDamage();
+    }
+
+    @Override
+    public void verifyFiles(long bytesPerSecond, IntConsumer callback) {
+        disk.loop.post(disk.random.nextLong(MAX_SALVAGE_NANOS), () -> callback.accept(markLatentDamage()));
+    }
+
+    /** Makes {@code interval} unreadable, without any sign of it. */
+    public void injectDamage(int lane, Interval interval) {
+        latentDamage.add(new MarkDamaged(lane, interval));
+    }
+
+    /** Returns whether any damage is latent or marked. */
+    public boolean isDamaged() {
+        return !latentDamage.isEmpty() || getDocuments().hasDamage();
+    }
+
+    /** Changes a document without the node, as a bug or bad memory would. No checksum of a file reveals that. */
+    public void injectDivergence(StoreOperation.DocumentChange change) {
+        addDurableVersion(getDocuments().apply(change));
+    }
+
     /** Returns the documents after every batch passed to {@link #write}. */
     public DocumentTable getDocuments() {
         return versions.getLast().documents();
@@ -162,6 +200,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
         int lastIndex = disk.drawSurvivingCount(durableIndex, versions.size() - 1);
         disk.coverage.add("unflushed_store_batches_dropped", versions.size() - 1 - lastIndex);
         StoreContent content = initialContent.copy();
+        content.latentDamage.addAll(latentDamage);
         versions.subList(0, lastIndex + 1).forEach(version -> content.apply(version.batch(), version.documents()));
         for (int index : importIndexes) {
             if (index > lastIndex && disk.random.nextBoolean()) {
@@ -170,6 +209,34 @@ public final class SimulatedDocumentStore implements DocumentStore {
             }
         }
         return content;
+    }
+
+    private StoreView addLatentDamage(DocumentTable documents) {
+        return latentDamage.isEmpty()
+                ? documents
+                : new UnreadableView(documents, latentDamage, () -> verifyFiles(Long.MAX_VALUE, _ -> {}));
+    }
+
+    /** Under each mark it leaves the documents from the start of the process, as the loss of a newer file would. */
+    private int markLatentDamage() {
+        int markCount = latentDamage.size();
+        for (MarkDamaged mark : latentDamage) {
+            DocumentTable documents =
+                    getDocuments().apply(new StoreOperation.DeleteInterval(0, mark.lane(), mark.interval()));
+            for (StoredDocument old : initialContent.documents.getDocuments(mark.lane(), mark.interval())) {
+                documents = documents.apply(new StoreOperation.PutDocument(0, mark.lane(), old));
+            }
+            addDurableVersion(documents.apply(mark));
+        }
+        latentDamage.clear();
+        return markCount;
+    }
+
+    private void addDurableVersion(DocumentTable documents) {
+        visibleIndex = versions.size();
+        durableIndex = visibleIndex;
+        salvageIndexes.add(visibleIndex);
+        versions.add(new Version(List.of(), documents));
     }
 
     private void startMeasurement(TrackUsage track, DocumentTable documents) {
@@ -191,6 +258,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     private final class Snapshot implements StoreSnapshot {
         private final DocumentTable documents;
+        private final int salvageCount = salvageIndexes.size();
         private boolean isClosed;
 
         Snapshot(DocumentTable documents) {
@@ -201,7 +269,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
         @Override
         public <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
             checkOpen();
-            runRead(() -> task.apply(documents), callback);
+            runRead(() -> task.apply(getView()), callback);
         }
 
         @Override
@@ -209,6 +277,17 @@ public final class SimulatedDocumentStore implements DocumentStore {
             checkOpen();
             isClosed = true;
             openSnapshotCount--;
+        }
+
+        private StoreView getView() {
+            if (salvageCount == salvageIndexes.size()) {
+                return addLatentDamage(documents);
+            }
+            Interval everything = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
+            List<MarkDamaged> allLanes = IntStream.rangeClosed(0, Stripe.MAX_COUNT)
+                    .mapToObj(lane -> new MarkDamaged(lane, everything))
+                    .toList();
+            return new UnreadableView(documents, allLanes, () -> {});
         }
 
         private void checkOpen() {

@@ -1,6 +1,7 @@
 package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.node.port.StoreOperation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 final class StoreContent {
     final NavigableMap<byte[], byte[]> metadata = new TreeMap<>(Arrays::compareUnsigned);
     final NavigableMap<Long, StoreOperation.TrackUsage> trackedArcs = new TreeMap<>();
+    final List<StoreOperation.MarkDamaged> latentDamage = new ArrayList<>();
     DocumentTable documents = DocumentTable.EMPTY;
 
     StoreContent copy() {

@@ -1,0 +1,74 @@
+package io.arcstore.verification.simulation.environment;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.port.DamagedDataException;
+import io.arcstore.node.port.DocumentCursor;
+import io.arcstore.node.port.StoreOperation.MarkDamaged;
+import io.arcstore.node.port.StoreView;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A view in which some intervals cannot be read, although they are not marked as damaged. */
+final class UnreadableView implements StoreView {
+    private final DocumentTable documents;
+    private final DocumentTable readableDocuments;
+    private final Runnable onFailure;
+
+    UnreadableView(DocumentTable documents, List<MarkDamaged> unreadable, Runnable onFailure) {
+        DocumentTable marked = documents;
+        for (MarkDamaged mark : unreadable) {
+            marked = marked.apply(mark);
+        }
+        this.documents = documents;
+        this.readableDocuments = marked;
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public @Nullable StoredDocument findDocument(int lane, Position position) {
+        return reportFailure(() -> readableDocuments.findDocument(lane, position));
+    }
+
+    @Override
+    public DocumentCursor openCursor(int lane, Interval interval, boolean isDescending) {
+        DocumentCursor cursor = readableDocuments.openCursor(lane, interval, isDescending);
+        return new DocumentCursor() {
+            @Override
+            public @Nullable Position advance() {
+                return reportFailure(cursor::advance);
+            }
+
+            @Override
+            public StoredDocument getDocument() {
+                return cursor.getDocument();
+            }
+
+            @Override
+            public void skipTo(Position boundary) {
+                cursor.skipTo(boundary);
+            }
+
+            @Override
+            public void close() {
+                cursor.close();
+            }
+        };
+    }
+
+    @Override
+    public @Nullable Interval findDamagedInterval(int lane, Interval interval) {
+        return documents.findDamagedInterval(lane, interval);
+    }
+
+    private <T> @Nullable T reportFailure(Supplier<@Nullable T> read) {
+        try {
+            return read.get();
+        } catch (DamagedDataException failure) {
+            onFailure.run();
+            throw failure;
+        }
+    }
+}
