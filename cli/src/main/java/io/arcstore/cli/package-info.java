@@ -1,4 +1,4 @@
-/** Commands and the local cluster launcher. */
+/** The entry point and the command tree. No subpackage depends on this one. */
 @NullMarked
 package io.arcstore.cli;
 

@@ -1,7 +1,7 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.OutputOptions;
 import io.arcstore.cli.cluster.LocalCluster;
+import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.options.ClusterOptions;

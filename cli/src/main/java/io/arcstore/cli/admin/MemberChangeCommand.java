@@ -1,5 +1,6 @@
 package io.arcstore.cli.admin;
 
+import io.arcstore.cli.console.PlanPrinter;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerRequest.MemberChange;

@@ -1,6 +1,6 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.Table;
+import io.arcstore.cli.console.Table;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Topology;

@@ -1,7 +1,7 @@
 package io.arcstore.cli.admin;
 
-import io.arcstore.cli.Table;
 import io.arcstore.cli.cluster.Polling;
+import io.arcstore.cli.console.Table;
 import io.arcstore.cli.security.Secrets;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.NodeReport;

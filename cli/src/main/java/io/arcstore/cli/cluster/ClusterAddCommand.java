@@ -1,6 +1,6 @@
 package io.arcstore.cli.cluster;
 
-import io.arcstore.cli.admin.PlanPrinter;
+import io.arcstore.cli.console.PlanPrinter;
 import io.arcstore.client.options.ClusterFile;
 import java.io.IOException;
 import java.util.List;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "add",
         description = "Start more local nodes and add them to the cluster. Returns while data still moves.")
-final class ClusterAddCommand extends LocalClusterCommand {
+public final class ClusterAddCommand extends LocalClusterCommand {
     @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes to add. Default: ${DEFAULT-VALUE}.")
     private int nodeCount = 1;
 

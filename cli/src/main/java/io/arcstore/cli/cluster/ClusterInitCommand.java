@@ -1,6 +1,6 @@
 package io.arcstore.cli.cluster;
 
-import io.arcstore.cli.OutputOptions;
+import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
 import java.io.IOException;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "init",
         description = "Create a cluster from running, empty nodes. --seeds lists all of them. It is safe to repeat.")
-final class ClusterInitCommand implements Callable<Integer> {
+public final class ClusterInitCommand implements Callable<Integer> {
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 

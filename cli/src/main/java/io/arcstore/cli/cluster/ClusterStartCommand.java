@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "start",
         description = "Start a local cluster and its gateway, or restart its processes that are not running.")
-final class ClusterStartCommand extends LocalClusterCommand {
+public final class ClusterStartCommand extends LocalClusterCommand {
     private static final int DEFAULT_NODE_COUNT = 3;
 
     @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes of a new cluster. Default: 3.")

@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "start-node",
         description = "Restart one local node on its data directory. Returns when its process answers.")
-final class ClusterStartNodeCommand extends LocalClusterCommand {
+public final class ClusterStartNodeCommand extends LocalClusterCommand {
     @Parameters(paramLabel = "ID", description = "The node to start.")
     private String nodeId = "";
 

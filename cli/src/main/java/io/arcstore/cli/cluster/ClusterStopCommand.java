@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 
 @Command(name = "stop", description = "Stop every process of a local cluster. Its data stays.")
-final class ClusterStopCommand extends LocalClusterCommand {
+public final class ClusterStopCommand extends LocalClusterCommand {
     @Override
     public Integer call() throws IOException {
         int processCount = new LocalCluster(directory).stopCluster();

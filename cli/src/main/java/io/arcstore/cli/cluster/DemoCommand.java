@@ -2,8 +2,8 @@ package io.arcstore.cli.cluster;
 
 import io.arcstore.bench.BenchCommand;
 import io.arcstore.bench.BenchSettings;
-import io.arcstore.cli.Failures;
-import io.arcstore.cli.OutputOptions;
+import io.arcstore.cli.console.Failures;
+import io.arcstore.cli.console.OutputOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.arcstore.cli.cluster;
 
-import io.arcstore.cli.OutputOptions;
-import io.arcstore.cli.Table;
+import io.arcstore.cli.console.OutputOptions;
+import io.arcstore.cli.console.Table;
 import io.arcstore.client.options.ClusterFile;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.arcstore.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.arcstore.cli.ByteSize;
+import io.arcstore.cli.console.ByteSize;
 import java.lang.management.ManagementFactory;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
         description = "Run one storage node in the foreground. On SIGTERM it hands over its leaderships and stops.",
         mixinStandardHelpOptions = true,
         sortOptions = false)
-final class NodeRunCommand implements Callable<Integer> {
+public final class NodeRunCommand implements Callable<Integer> {
     private static final long STOP_TIMEOUT_SECONDS = 20;
     private static final int MIN_TOKEN_LENGTH = 16;
 

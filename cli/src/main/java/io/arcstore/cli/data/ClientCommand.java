@@ -1,6 +1,6 @@
 package io.arcstore.cli.data;
 
-import io.arcstore.cli.OutputOptions;
+import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.options.ClusterOptions;
 import java.io.IOException;

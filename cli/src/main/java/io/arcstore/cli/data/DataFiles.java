@@ -2,7 +2,7 @@ package io.arcstore.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.arcstore.cli.Failures;
+import io.arcstore.cli.console.Failures;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import java.io.BufferedOutputStream;

@@ -1,7 +1,7 @@
 package io.arcstore.cli.data;
 
-import io.arcstore.cli.Failures;
-import io.arcstore.cli.OutputOptions;
+import io.arcstore.cli.console.Failures;
+import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.json.JsonWriter;

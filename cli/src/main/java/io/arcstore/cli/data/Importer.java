@@ -1,6 +1,6 @@
 package io.arcstore.cli.data;
 
-import io.arcstore.cli.Failures;
+import io.arcstore.cli.console.Failures;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;

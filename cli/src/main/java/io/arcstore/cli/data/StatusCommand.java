@@ -1,6 +1,6 @@
 package io.arcstore.cli.data;
 
-import io.arcstore.cli.Table;
+import io.arcstore.cli.console.Table;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;

@@ -1,6 +1,6 @@
 package io.arcstore.cli.security;
 
-import io.arcstore.cli.OutputOptions;
+import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.server.security.ServerTls;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arcstore.cli.Failures;
+import io.arcstore.cli.console.Failures;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.RootDepths;

@@ -1,7 +1,8 @@
-package io.arcstore.cli.cluster;
+package io.arcstore.cli;
 
 import io.arcstore.cli.admin.CheckStopCommand;
 import io.arcstore.cli.admin.MemberChangeCommand;
+import io.arcstore.cli.cluster.NodeRunCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the commands for single nodes. */

@@ -1,4 +1,4 @@
-package io.arcstore.cli;
+package io.arcstore.cli.console;
 
 import java.util.Locale;
 import java.util.regex.Matcher;

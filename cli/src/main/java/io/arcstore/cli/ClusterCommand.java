@@ -1,8 +1,13 @@
-package io.arcstore.cli.cluster;
+package io.arcstore.cli;
 
 import io.arcstore.cli.admin.RecoverCommand;
 import io.arcstore.cli.admin.SettingsCommand;
 import io.arcstore.cli.admin.WaitCommand;
+import io.arcstore.cli.cluster.ClusterAddCommand;
+import io.arcstore.cli.cluster.ClusterInitCommand;
+import io.arcstore.cli.cluster.ClusterStartCommand;
+import io.arcstore.cli.cluster.ClusterStartNodeCommand;
+import io.arcstore.cli.cluster.ClusterStopCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the commands for a whole cluster. */

@@ -1,4 +1,4 @@
-package io.arcstore.cli;
+package io.arcstore.cli.console;
 
 import io.arcstore.model.json.JsonWriter;
 import java.nio.charset.StandardCharsets;

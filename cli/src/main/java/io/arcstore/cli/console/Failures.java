@@ -1,4 +1,4 @@
-package io.arcstore.cli;
+package io.arcstore.cli.console;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.json.JsonWriter;
@@ -36,7 +36,7 @@ public final class Failures {
         };
     }
 
-    static int reportFailure(Exception failure, CommandLine commandLine, ParseResult parseResult) {
+    public static int reportFailure(Exception failure, CommandLine commandLine, ParseResult parseResult) {
         String code = getCode(failure);
         String message = getMessage(failure);
         commandLine.getErr().println("arcstore: " + code + ": " + message);

@@ -1,7 +1,5 @@
-package io.arcstore.cli.admin;
+package io.arcstore.cli.console;
 
-import io.arcstore.cli.OutputOptions;
-import io.arcstore.cli.Table;
 import io.arcstore.model.Usage;
 import io.arcstore.protocol.ControllerResponse.PlanPreview;
 import io.arcstore.protocol.ControllerResponse.PlannedMove;
