@@ -4,7 +4,7 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
 
-/** Operations on documents. Both are pure functions of their arguments, so all replicas compute the same result. */
+/** Operations on documents. They are pure functions of their arguments, so all replicas compute the same result. */
 public final class JsonDocuments {
     private JsonDocuments() {}
 
@@ -28,7 +28,7 @@ public final class JsonDocuments {
     }
 
     /**
-     * Applies a JSON Merge Patch (RFC 7396) in linear time. Never fails on arguments that passed {@link #validate}.
+     * Applies a JSON Merge Patch (RFC 7396) in O(n log n) time. Both arguments must have passed {@link #validate}.
      * The result is valid JSON within the depth limit, but the caller must check its size.
      *
      * <p>Members that the patch does not name keep their text and order, and new members follow them. If a name is
@@ -36,5 +36,15 @@ public final class JsonDocuments {
      */
     public static byte[] applyMergePatch(byte[] target, byte[] patch) {
         return MergePatch.apply(target, patch);
+    }
+
+    /** Returns an upper bound of what {@link #applyMergePatch} allocates, with its result, apart from a few object headers. */
+    public static long getMaxMergeAllocationBytes(long targetBytes, long patchBytes) {
+        return 2 * targetBytes + 7 * patchBytes;
+    }
+
+    /** Returns an upper bound of what {@link #validate} allocates. Most of it is the decoded member names. */
+    public static long getMaxValidationAllocationBytes(long jsonBytes) {
+        return 11 * jsonBytes;
     }
 }

@@ -80,13 +80,13 @@ public final class JsonReader {
 
     /** Calls {@code fieldReader} with each field name of an object. It must consume the value. Refuses a repeated name. */
     public void readObject(Consumer<String> fieldReader) {
-        requireType(isObject(), "an object");
+        requireType(parser.hasToken(JsonToken.START_OBJECT), "an object");
         Set<String> names = new HashSet<>();
-        for (String name = nextName(); name != null; name = nextName()) {
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             if (!names.add(name)) {
                 throw createFieldError("is repeated");
             }
-            nextValue();
+            parser.nextToken();
             fieldReader.accept(name);
         }
     }
@@ -184,28 +184,11 @@ public final class JsonReader {
         return new ArcstoreException(errorCode, describeField() + " " + problem);
     }
 
-    boolean isObject() {
-        return parser.hasToken(JsonToken.START_OBJECT);
-    }
-
-    @Nullable
-    String nextName() {
-        return parser.nextName();
-    }
-
-    void nextValue() {
-        parser.nextToken();
-    }
-
-    char[] getText() {
-        return text;
-    }
-
-    int getTokenStart() {
+    private int getTokenStart() {
         return (int) parser.currentTokenLocation().getCharOffset();
     }
 
-    int getTokenEnd() {
+    private int getTokenEnd() {
         parser.finishToken();
         return (int) parser.currentLocation().getCharOffset();
     }

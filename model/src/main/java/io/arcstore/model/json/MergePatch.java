@@ -1,118 +1,152 @@
 package io.arcstore.model.json;
 
-import io.arcstore.model.ErrorCode;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
-/** RFC 7396 on source text: the output is assembled from ranges of the inputs, so no name or value is re-encoded. */
+/**
+ * RFC 7396 on source text: the output is assembled from ranges of the inputs, so no name or value is re-encoded. Logs hold
+ * patches, so the output for given inputs must never change.
+ *
+ * <p>Only the patch is indexed. A first pass over the target finds the last occurrence of each patched name, and a second
+ * one writes the output.
+ */
 final class MergePatch {
-    /** An object member as offsets into {@code text}. {@code children} is null unless its value is a parsed object. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Member(
-            String name,
-            char[] text,
-            int start,
-            int valueStart,
-            int end,
-            boolean isNull,
-            @Nullable Members children) {}
+    /** The offset of a target object that does not exist. No member of the target is after it. */
+    private static final int NO_TARGET = Integer.MAX_VALUE - 1;
 
-    /** The members of one object in source order, and the last member of each name. */
-    private record Members(List<Member> inOrder, Map<String, Member> lastByName) {
-        Members() {
-            this(new ArrayList<>(), new LinkedHashMap<>());
-        }
+    /** The match of a member that has been appended as a new one, so that a repetition of its name is skipped. */
+    private static final int APPENDED = Integer.MAX_VALUE;
 
-        boolean isLastOfName(Member member) {
-            return lastByName.getOrDefault(member.name(), member).start() == member.start();
-        }
+    private final byte[] target;
+    private final byte[] patch;
+    private final MemberIndex changes;
+    private final ByteBuffer output;
+
+    /**
+     * For each member of the patch, the offset of the last target member with its path, or 0. An offset before the object
+     * that is being merged belongs to an overridden repetition of an ancestor, and so is no match.
+     */
+    private final int[] matchStarts;
+
+    private MergePatch(byte[] target, byte[] patch, int patchStart, ByteBuffer output) {
+        this.target = target;
+        this.patch = patch;
+        this.changes = new MemberIndex(patch, patchStart);
+        this.output = output;
+        this.matchStarts = new int[changes.getMemberCount()];
     }
-
-    private MergePatch() {}
 
     static byte[] apply(byte[] target, byte[] patch) {
-        Members patchMembers = parseRoot(patch, null);
-        if (patchMembers == null) {
+        int patchStart = JsonText.skipWhitespace(patch, 0);
+        if (patch[patchStart] != '{') {
             return patch;
         }
-        StringBuilder output = new StringBuilder(target.length + patch.length);
-        appendObject(parseRoot(target, patchMembers), patchMembers, output);
-        return output.toString().getBytes(StandardCharsets.UTF_8);
+        ByteBuffer output = ByteBuffer.allocate(target.length + patch.length);
+        new MergePatch(target, patch, patchStart, output).appendRoot();
+        return Arrays.copyOf(output.array(), output.position());
     }
 
-    private static @Nullable Members parseRoot(byte[] json, @Nullable Members filter) {
-        return JsonReader.<@Nullable Members>parse(json, ErrorCode.INVALID_DOCUMENT, "document", reader -> {
-            if (reader.isObject()) {
-                return parseObject(reader, filter);
-            }
-            reader.skipDocument();
-            return null;
-        });
+    private void appendRoot() {
+        int targetStart = findTargetObject(JsonText.skipWhitespace(target, 0));
+        if (targetStart != NO_TARGET) {
+            findMatches(MemberIndex.ROOT, targetStart);
+        }
+        appendObject(MemberIndex.ROOT, targetStart);
     }
 
-    /** Parses the current object. With a {@code filter}, descends only into members that are objects there too. */
-    private static Members parseObject(JsonReader reader, @Nullable Members filter) {
-        Members members = new Members();
-        for (String name = reader.nextName(); name != null; name = reader.nextName()) {
-            int start = reader.getTokenStart();
-            reader.nextValue();
-            int valueStart = reader.getTokenStart();
-            boolean isNull = reader.isNull();
-            Member filterMember = filter == null ? null : filter.lastByName().get(name);
-            Members childFilter = filterMember == null ? null : filterMember.children();
-            Members children = null;
-            if (reader.isObject() && (filter == null || childFilter != null)) {
-                children = parseObject(reader, childFilter);
-            } else {
-                reader.skipDocument();
+    private int findTargetObject(int valueStart) {
+        return target[valueStart] == '{' ? valueStart : NO_TARGET;
+    }
+
+    /** Matches the descendants of {@code parent} with the target object at {@code objectStart}, and returns its end. */
+    private int findMatches(int parent, int objectStart) {
+        int offset = JsonText.findNextMember(target, objectStart + 1);
+        while (target[offset] != '}') {
+            int change = changes.findLastChild(parent, target, offset);
+            if (change != MemberIndex.NOT_FOUND) {
+                matchStarts[change] = offset;
             }
-            Member member =
-                    new Member(name, reader.getText(), start, valueStart, reader.getTokenEnd(), isNull, children);
-            members.inOrder().add(member);
-            if (filter == null || filterMember != null) {
-                members.lastByName().put(name, member);
+            int valueStart = JsonText.findValueStart(target, offset);
+            int valueEnd = change != MemberIndex.NOT_FOUND && target[valueStart] == '{'
+                    ? findMatches(change, valueStart)
+                    : JsonText.findValueEnd(target, valueStart);
+            offset = JsonText.findNextMember(target, valueEnd);
+        }
+        return offset + 1;
+    }
+
+    /**
+     * Appends the target object at {@code objectStart}, patched by the children of {@code parent}. Returns the offset after
+     * it, or {@link #NO_TARGET} if that was the argument.
+     */
+    private int appendObject(int parent, int objectStart) {
+        output.put((byte) '{');
+        int objectEnd = NO_TARGET;
+        if (objectStart != NO_TARGET) {
+            int offset = JsonText.findNextMember(target, objectStart + 1);
+            while (target[offset] != '}') {
+                offset = JsonText.findNextMember(target, appendExistingMember(parent, offset));
+            }
+            objectEnd = offset + 1;
+        }
+        appendNewMembers(parent, objectStart);
+        output.put((byte) '}');
+        return objectEnd;
+    }
+
+    /** Copies, patches or omits the target member at {@code memberStart}, and returns the offset after it. */
+    private int appendExistingMember(int parent, int memberStart) {
+        int change = changes.findLastChild(parent, target, memberStart);
+        int valueStart = JsonText.findValueStart(target, memberStart);
+        if (change == MemberIndex.NOT_FOUND) {
+            int valueEnd = JsonText.findValueEnd(target, valueStart);
+            startMember(target, memberStart, valueEnd);
+            return valueEnd;
+        }
+        int mergedEnd = NO_TARGET;
+        if (matchStarts[change] == memberStart && !isRemoval(change)) {
+            startMember(target, memberStart, valueStart);
+            mergedEnd = appendValue(change, findTargetObject(valueStart));
+        }
+        return mergedEnd == NO_TARGET ? JsonText.findValueEnd(target, valueStart) : mergedEnd;
+    }
+
+    /** A repeated name has the position of its first occurrence and the text of its last. */
+    private void appendNewMembers(int parent, int objectStart) {
+        for (int child = parent + 1; child < changes.getSubtreeEnd(parent); child = changes.getSubtreeEnd(child)) {
+            int change = changes.findLastChild(parent, patch, changes.getStart(child));
+            if (matchStarts[change] <= objectStart) {
+                matchStarts[change] = APPENDED;
+                if (!isRemoval(change)) {
+                    startMember(patch, changes.getStart(change), findPatchValue(change));
+                    appendValue(change, NO_TARGET);
+                }
             }
         }
-        return members;
     }
 
-    private static void appendObject(@Nullable Members target, Members patch, StringBuilder output) {
-        Members existing = target == null ? new Members() : target;
-        output.append('{');
-        int emptyLength = output.length();
-        for (Member member : existing.inOrder()) {
-            Member change = patch.lastByName().get(member.name());
-            if (change == null) {
-                appendRange(member, member.start(), member.end(), output).append(',');
-            } else if (!change.isNull() && existing.isLastOfName(member)) {
-                appendMember(member, member.children(), change, output);
-            }
+    /** Returns the end of the target object at {@code objectStart} if it was merged, or else {@link #NO_TARGET}. */
+    private int appendValue(int change, int objectStart) {
+        int valueStart = findPatchValue(change);
+        if (patch[valueStart] == '{') {
+            return appendObject(change, objectStart);
         }
-        for (Member change : patch.lastByName().values()) {
-            if (!change.isNull() && !existing.lastByName().containsKey(change.name())) {
-                appendMember(change, null, change, output);
-            }
-        }
-        output.setLength(Math.max(emptyLength, output.length() - 1)); // Removes the last comma.
-        output.append('}');
+        output.put(patch, valueStart, JsonText.findValueEnd(patch, valueStart) - valueStart);
+        return NO_TARGET;
     }
 
-    private static void appendMember(Member nameSource, @Nullable Members target, Member change, StringBuilder output) {
-        appendRange(nameSource, nameSource.start(), nameSource.valueStart(), output);
-        Members nestedPatch = change.children();
-        if (nestedPatch == null) {
-            appendRange(change, change.valueStart(), change.end(), output);
-        } else {
-            appendObject(target, nestedPatch, output);
+    private void startMember(byte[] source, int start, int end) {
+        if (output.get(output.position() - 1) != '{') {
+            output.put((byte) ',');
         }
-        output.append(',');
+        output.put(source, start, end - start);
     }
 
-    private static StringBuilder appendRange(Member source, int start, int end, StringBuilder output) {
-        return output.append(source.text(), start, end - start);
+    private boolean isRemoval(int change) {
+        return patch[findPatchValue(change)] == 'n';
+    }
+
+    private int findPatchValue(int change) {
+        return JsonText.findValueStart(patch, changes.getStart(change));
     }
 }

@@ -122,6 +122,27 @@ class JsonDocumentsTest {
     }
 
     @Test
+    void patchYieldsExactlyTheTextOfTheReference() {
+        Random random = new Random(2);
+        for (int iteration = 0; iteration < 50_000; iteration++) {
+            String target = " " + generateValue(random, 6) + "\n";
+            String patch = "\t" + (iteration % 10 == 0 ? target : generateValue(random, 6)) + " ";
+
+            assertThat(applyPatch(target, patch))
+                    .as("target %s, patch %s", target, patch)
+                    .isEqualTo(ReferenceMergePatch.applyPatch(target, patch));
+        }
+    }
+
+    @Test
+    void everyEscapeEqualsItsCharacterInAName() {
+        String target = "{\"\\b\\f\\n\\r\\t\\/\\\\\\\"é€\":1}";
+        String patch = "{\"\\u0008\\u000C\\u000a\\u000d\\u0009/\\u005c\\u0022\\u00e9\\u20AC\":null}";
+
+        assertThat(applyPatch(target, patch)).isEqualTo("{}");
+    }
+
+    @Test
     void embeddedDocumentsKeepTheirBytes() {
         Random random = new Random(1);
         for (int iteration = 0; iteration < 5_000; iteration++) {
