@@ -5,16 +5,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * The local tuning of a node. None of these values affects correctness; the simulator shrinks them to reach rare paths.
  *
- * @param cacheBytes the size of the cache of recently read roots
- * @param retainedLogBytes how many bytes of applied entries stay in memory for replicas that are behind
  * @param checkpointBytes how many bytes are logged between two truncations of the shared log
  * @param maxRecordedResults how many write results an arc keeps for retries; equal on all nodes
  * @param demotionNanos how long a voter is unreachable before its seat is vacated, and a node inactive before it is idle
  * @param treeFanOut the children of a node in the tree of members; equal on all nodes. 6 reaches 1,000 in four hops.
  */
 public record NodeOptions(
-        long cacheBytes,
-        long retainedLogBytes,
+        MemoryBudget memory,
         long checkpointBytes,
         int snapshotChunkBytes,
         int maxRecordedResults,
@@ -22,11 +19,38 @@ public record NodeOptions(
         int treeFanOut) {
     public static final int DEFAULT_TREE_FAN_OUT = 6;
 
+    /** Creates the options of a node with the smallest memory, apart from {@code cacheBytes} and {@code retainedLogBytes}. */
+    public NodeOptions(
+            long cacheBytes,
+            long retainedLogBytes,
+            long checkpointBytes,
+            int snapshotChunkBytes,
+            int maxRecordedResults,
+            long demotionNanos,
+            int treeFanOut) {
+        this(
+                MemoryBudget.ofHeap(MemoryBudget.MIN_PROCESS_BYTES / 2)
+                        .withCacheAndLogBytes(cacheBytes, retainedLogBytes),
+                checkpointBytes,
+                snapshotChunkBytes,
+                maxRecordedResults,
+                demotionNanos,
+                treeFanOut);
+    }
+
+    public long retainedLogBytes() {
+        return memory.retainedLogBytes();
+    }
+
+    public NodeOptions withMemory(MemoryBudget newMemory) {
+        return new NodeOptions(
+                newMemory, checkpointBytes, snapshotChunkBytes, maxRecordedResults, demotionNanos, treeFanOut);
+    }
+
     /** Returns the production values for a process with {@code heapBytes} of heap. */
     public static NodeOptions createDefault(long heapBytes) {
         return new NodeOptions(
-                heapBytes * 2 / 5,
-                heapBytes / 8,
+                MemoryBudget.ofHeap(heapBytes),
                 Math.min(heapBytes / 4, 256 << 20),
                 512 << 10,
                 32_768,

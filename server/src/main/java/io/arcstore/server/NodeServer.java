@@ -1,6 +1,7 @@
 package io.arcstore.server;
 
 import io.arcstore.model.Topology;
+import io.arcstore.node.MemoryBudget;
 import io.arcstore.node.Node;
 import io.arcstore.node.NodeOptions;
 import io.arcstore.node.NodePorts;
@@ -39,7 +40,8 @@ final class NodeServer implements AutoCloseable {
 
     /** Recovers from {@code directory} and starts listening. A failure of the node is a {@link CompletionException}. */
     void start(DataDirectory directory) throws IOException {
-        DataDirectory.Stores stores = directory.openStores(configuration.heapBytes() / 2, loop, loop::reportFailure);
+        DataDirectory.Stores stores = directory.openStores(
+                MemoryBudget.ofHeap(configuration.heapBytes()).storeBytes(), loop, loop::reportFailure);
         NodePorts ports = new NodePorts(
                 loop,
                 new SplittableRandom(new SecureRandom().nextLong()),

@@ -41,10 +41,9 @@ public final class ResultEviction {
                 .map(ArcReplica::findMachine)
                 .mapToLong(machine -> machine == null ? 0 : machine.getResults().getRequestCount())
                 .sum();
-        // The results may take as much memory as the retained log entries. Above twice that, age no longer protects
-        // them.
+        // Above twice their budget, age no longer protects the results.
         int maxArcCount = context.options().maxRecordedResults();
-        long budgetCount = Math.max(context.options().retainedLogBytes() / RESULT_BYTES, maxArcCount);
+        long budgetCount = Math.max(context.options().memory().getWriteResultBytes() / RESULT_BYTES, maxArcCount);
         boolean isUrgent = resultCount > budgetCount;
         int trimmedCount = resultCount > 2 * budgetCount
                 ? (int) Math.min(

@@ -52,7 +52,7 @@ public final class BufferedStore {
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long MAX_BATCH_BYTES = 16 << 20;
-    private static final long MIN_UNWRITTEN_LIMIT_BYTES = 4 << 20;
+
     /** A batch that has grown by this many operations during one delay gets another delay. */
     private static final int BUSY_OPERATION_COUNT = 16;
 
@@ -104,8 +104,8 @@ public final class BufferedStore {
         this.store = store;
         this.computeQueue = new ComputeQueue(store);
         this.scheduler = scheduler;
-        this.cache = new RootCache(options.cacheBytes());
-        this.maxUnwrittenBytes = Math.max(MIN_UNWRITTEN_LIMIT_BYTES, options.retainedLogBytes() / 4);
+        this.cache = new RootCache(options.memory().cacheBytes());
+        this.maxUnwrittenBytes = options.memory().getUnwrittenBytes();
         this.submitTask = new DeferredTask(scheduler, BATCH_DELAY_NANOS, this::submitUnlessBusy);
     }
 

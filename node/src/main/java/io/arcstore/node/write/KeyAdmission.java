@@ -30,7 +30,7 @@ final class KeyAdmission {
             return true;
         }
         // The keys get as much of the heap as the retained log.
-        long maxNodeKeyCount = context.options().retainedLogBytes() / HEAP_BYTES_PER_KEY;
+        long maxNodeKeyCount = context.options().memory().getIdempotencyKeyBytes() / HEAP_BYTES_PER_KEY;
         List<ArcReplica> allReplicas = replicas.getAll();
         return results.getKeyCount() < MAX_KEYS_PER_ARC
                 && (results.getKeyCount() <= maxNodeKeyCount / allReplicas.size()
