@@ -1,6 +1,5 @@
 package io.arcstore.model;
 
-import io.arcstore.model.access.AccessToken;
 import java.util.List;
 
 /**

@@ -1,8 +1,8 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
-import io.arcstore.model.access.AccessToken;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.arcstore.node.controller;
 
-import io.arcstore.model.access.AccessToken;
-import io.arcstore.model.access.Role;
+import io.arcstore.model.AccessToken;
+import io.arcstore.model.Role;
 import java.util.ArrayList;
 import java.util.List;
 

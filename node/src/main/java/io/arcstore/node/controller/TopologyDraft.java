@@ -1,5 +1,6 @@
 package io.arcstore.node.controller;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ClusterState;
@@ -10,7 +11,6 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
-import io.arcstore.model.access.AccessToken;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;

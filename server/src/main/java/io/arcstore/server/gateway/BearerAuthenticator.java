@@ -1,8 +1,8 @@
 package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.TokenText;
 import io.arcstore.model.Topology;
-import io.arcstore.model.access.TokenText;
 import io.arcstore.server.security.BearerHeader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -2,7 +2,7 @@ package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.access.Role;
+import io.arcstore.model.Role;
 import io.arcstore.server.gateway.json.ArcFields;
 import io.arcstore.server.gateway.json.ResultFields;
 import io.arcstore.server.monitoring.ProcessMetrics;

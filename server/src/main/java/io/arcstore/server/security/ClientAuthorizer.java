@@ -1,12 +1,12 @@
 package io.arcstore.server.security;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Role;
+import io.arcstore.model.TokenText;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
-import io.arcstore.model.access.AccessToken;
-import io.arcstore.model.access.Role;
-import io.arcstore.model.access.TokenText;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Request;

@@ -3,7 +3,7 @@ package io.arcstore.server.security;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.access.TokenText;
+import io.arcstore.model.TokenText;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;

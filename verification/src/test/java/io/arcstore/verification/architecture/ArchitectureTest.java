@@ -1,7 +1,9 @@
 package io.arcstore.verification.architecture;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -50,6 +52,14 @@ class ArchitectureTest {
     @Test
     void simulatedModulesUseNoUnseededRandomness() {
         DeterminismRules.NO_UNSEEDED_RANDOMNESS.check(SIMULATED_CLASSES);
+    }
+
+    @Test
+    void packagesOutsideTheNodeModuleHaveNoCycles() {
+        slices().matching("io.arcstore.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(MAIN_CLASSES.that(resideOutsideOfPackage("io.arcstore.node..")));
     }
 
     @Test

@@ -1,12 +1,5 @@
-package io.arcstore.model.access;
+package io.arcstore.model;
 
-import io.arcstore.model.ArcstoreException;
-import io.arcstore.model.Coordinate;
-import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Interval;
-import io.arcstore.model.Position;
-import io.arcstore.model.PositionCodec;
-import io.arcstore.model.RootDepths;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;

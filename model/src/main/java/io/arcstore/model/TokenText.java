@@ -1,8 +1,5 @@
-package io.arcstore.model.access;
+package io.arcstore.model;
 
-import io.arcstore.model.ArcstoreException;
-import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Topology;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -1,4 +1,4 @@
-package io.arcstore.model.access;
+package io.arcstore.model;
 
 import io.arcstore.model.format.Tag;
 import java.util.Locale;
