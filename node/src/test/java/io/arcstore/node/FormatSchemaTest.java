@@ -6,6 +6,7 @@ import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.NodeReport;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Seals;
 import io.arcstore.node.store.SharedLog;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.Frames;
@@ -13,73 +14,84 @@ import io.arcstore.protocol.wire.Hello;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Codecs follow from record declarations, so an edit of a record can change a released format without notice. */
+/**
+ * Codecs follow from record declarations, so an edit of a record can break a released format. {@code schemas/} has the
+ * schemas of the last release; a release replaces them with the files that this test writes to {@code target/}.
+ */
 class FormatSchemaTest {
-    private static final Path SCHEMA_DIRECTORY = Path.of("src/test/resources/schemas");
+    private static final String EXAMPLE_SCHEMA = """
+            Command = Put#1 | Stop#2
+            Put = (id: long, time: long, items: [Item], note: string#1)
+            Stop = ()
+            Item = (key: string)
+            """;
 
     @Test
-    void storedRecordsKeepTheSchemaOfVersion2() throws Exception {
-        Class<?> snapshotHeader = Class.forName("io.arcstore.node.snapshot.SnapshotHeader");
-        assertSchema(
-                "stored-2.txt",
-                Stream.of(ArcState.class, Command.class, SharedLog.LogRecord.class, TopologyDelta.class, snapshotHeader)
+    void storedRecordsAreCompatibleWithTheLastRelease() throws IOException {
+        assertCompatible(
+                "stored.txt",
+                true,
+                Stream.of(ArcState.class, Seals.class, Command.class, SharedLog.LogRecord.class, TopologyDelta.class)
                         .map(Codec::of));
     }
 
     @Test
-    void framesKeepTheSchemaOfTheirVersion() throws IOException {
-        assertSchema(
-                "wire-" + Frames.VERSION + ".txt",
+    void messagesAreCompatibleWithTheLastRelease() throws Exception {
+        assertCompatible(
+                "wire.txt",
+                false,
                 Stream.of(
                         Codec.of(Hello.class),
                         Frames.HELLO_REPLY,
                         Frames.REQUEST,
                         Frames.RESPONSE,
                         Frames.PEER,
-                        Codec.of(NodeReport.class)));
+                        Codec.of(NodeReport.class),
+                        Codec.of(Class.forName("io.arcstore.node.snapshot.SnapshotHeader"))));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"stored", "wire"})
-    void version2OnlyAddsTypesToVersion1(String format) throws IOException {
-        assertThat(readAlternatives(format + "-2.txt")).containsAll(readAlternatives(format + "-1.txt"));
+    @CsvSource(delimiter = ';', textBlock = """
+            Item;                   Renamed;
+            key;                    renamed;
+            Stop = ();              Stop = (isForced: boolean#1@9);
+            Stop#2;                 Stop#2 | Stop#3@9;
+            Stop = ();              Stop = (isForced: boolean#1);   isForced is new in stored data
+            Stop#2;                 Stop#2 | Stop#3@8;              @Since(9)
+            Stop#2;                 Stop#3@9;                       lost Stop#2
+            key: string;            key: string, size: int;         @OptionalField
+            key: string;            key: long;                      changed from string to long
+            [Item];                 [Item?];                        changed from [Item] to [Item?]
+            note: string;           note: bytes;                    changed from string to bytes
+            id: long, time: long;   time: long, id: long;           changed its index
+            """)
+    void comparisonAcceptsOnlyCompatibleEdits(String target, String replacement, String expectedProblem) {
+        var problems = new SchemaComparison(EXAMPLE_SCHEMA, EXAMPLE_SCHEMA.replace(target, replacement), 9, true)
+                .findProblems();
+
+        if (expectedProblem == null) {
+            assertThat(problems).isEmpty();
+        } else {
+            assertThat(problems).anyMatch(problem -> problem.contains(expectedProblem));
+        }
     }
 
-    @Test
-    void wireVersion3ChangesOnlyMessagesBetweenNodes() throws IOException {
-        List<String> removed = new ArrayList<>(readAlternatives("wire-2.txt"));
-        removed.removeAll(readAlternatives("wire-3.txt"));
-
-        assertThat(removed)
-                .hasSize(3)
-                .allMatch(definition -> definition.contains("Report") || definition.contains("AppendAccepted"));
-    }
-
-    /** Returns one element for each record, and one for each subtype or constant of a type. */
-    private static List<String> readAlternatives(String fileName) throws IOException {
-        return Files.readAllLines(SCHEMA_DIRECTORY.resolve(fileName)).stream()
-                .map(line -> line.split(" = ", 2))
-                .flatMap(parts -> Stream.of(parts[1].split(" \\| ")).map(alternative -> parts[0] + " = " + alternative))
-                .toList();
-    }
-
-    private static void assertSchema(String fileName, Stream<Codec<?>> codecs) throws IOException {
-        List<String> definitions = codecs.flatMap(
-                        codec -> codec.describeSchema().lines())
+    private static void assertCompatible(String fileName, boolean isStored, Stream<Codec<?>> codecs)
+            throws IOException {
+        String schema = codecs.flatMap(codec -> codec.describeSchema().lines())
                 .distinct()
                 .sorted()
-                .toList();
-        Path actual = Files.write(Path.of("target", fileName), definitions);
+                .collect(Collectors.joining("\n", "", "\n"));
+        Files.writeString(Path.of("target", fileName), schema);
+        String releasedSchema = Files.readString(Path.of("src/test/resources/schemas", fileName));
 
-        assertThat(actual)
-                .as("a changed format needs a new version, and a migration if it is stored; see docs/formats.md")
-                .hasSameTextualContentAs(SCHEMA_DIRECTORY.resolve(fileName));
+        assertThat(new SchemaComparison(releasedSchema, schema, 4, isStored).findProblems())
+                .isEmpty();
     }
 }

@@ -1,5 +1,6 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Tag;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,8 +15,9 @@ import java.util.Objects;
  *
  * <p>A record is its components in order, without names. A component is a {@code long}, {@code int}, {@code boolean},
  * {@code double} (or their boxes), {@code String}, {@code byte[]}, {@code List}, enum, record or sealed interface, and
- * may be {@code @Nullable}. A sealed subtype or enum constant needs a {@link Tag}, so no name or
- * declaration order is part of the format. A type may contain itself only through a sealed interface.
+ * may be {@code @Nullable}. A sealed subtype or enum constant needs a {@link Tag}, so no name
+ * is part of the format. A released record can gain only {@link OptionalField}s. A type may contain
+ * itself only through a sealed interface.
  *
  * <p>Decoding throws only {@link MalformedMessageException}, allocates in proportion to the input, and returns
  * unmodifiable lists and values that do not refer to the input.
@@ -28,12 +30,12 @@ public final class Codec<T> {
 
     private final Class<T> type;
     private final int maxElementCount;
-    private final LazyCodec root;
+    private final LazyCodec<ValueCodec> root;
 
     private Codec(Class<T> type, int maxElementCount) {
         this.type = type;
         this.maxElementCount = maxElementCount;
-        this.root = new LazyCodec(type);
+        this.root = new LazyCodec<>(ValueCodec.BY_CLASS, type);
     }
 
     /** Returns the codec of {@code type}. An unsupported component type is reported on first use. */

@@ -43,16 +43,13 @@ public final class Frames {
      * takes only one frame.
      */
     public static <T> void writeFrame(Codec<T> codec, T value, ByteBuf output) {
-        int start = beginFrame(output);
-        codec.write(value, output);
-        endFrame(start, output);
+        Primitives.writeWithLength(output, () -> codec.write(value, output));
     }
 
     /** Appends the first frame of a connection to {@code output}. */
     public static void writeHello(Hello hello, ByteBuf output) {
-        int start = beginFrame(output);
-        HELLO.write(hello, output.writeInt(MAGIC).writeShort(VERSION));
-        endFrame(start, output);
+        Primitives.writeWithLength(
+                output, () -> HELLO.write(hello, output.writeInt(MAGIC).writeShort(VERSION)));
     }
 
     /** Reads the body of the first frame of a connection. */
@@ -70,16 +67,5 @@ public final class Frames {
                     + VERSION + ", so upgrade all nodes together");
         }
         return hello;
-    }
-
-    private static int beginFrame(ByteBuf output) {
-        int start = output.writerIndex();
-        output.writeInt(0);
-        return start;
-    }
-
-    private static void endFrame(int start, ByteBuf output) {
-        int sharedBytes = output instanceof GatheringBuffer gathering ? gathering.getSharedBytes() : 0;
-        output.setInt(start, output.writerIndex() + sharedBytes - start - LENGTH_BYTES);
     }
 }

@@ -2,19 +2,21 @@ package io.arcstore.protocol.wire;
 
 import org.jspecify.annotations.Nullable;
 
-/** Derives the codec of a class on first use. The race is benign, because codecs have only final fields. */
-final class LazyCodec {
+/** Derives a codec on first use. The race is benign, because codecs have only final fields. */
+final class LazyCodec<C extends ValueCodec> {
+    private final ClassValue<C> codecs;
     private final Class<?> type;
-    private @Nullable ValueCodec codec;
+    private @Nullable C codec;
 
-    LazyCodec(Class<?> type) {
+    LazyCodec(ClassValue<C> codecs, Class<?> type) {
+        this.codecs = codecs;
         this.type = type;
     }
 
-    ValueCodec get() {
-        ValueCodec result = codec;
+    C get() {
+        C result = codec;
         if (result == null) {
-            result = ValueCodec.BY_CLASS.get(type);
+            result = codecs.get(type);
             codec = result;
         }
         return result;

@@ -105,9 +105,24 @@ final class Primitives {
         return value;
     }
 
+    /** Appends what {@code writer} writes to {@code output}, after its length in 4 bytes. */
+    static void writeWithLength(ByteBuf output, Runnable writer) {
+        int lengthIndex = output.writerIndex();
+        int start = countWrittenBytes(output.writeInt(0));
+        writer.run();
+        output.setInt(lengthIndex, countWrittenBytes(output) - start);
+    }
+
+    private static int countWrittenBytes(ByteBuf output) {
+        return output.writerIndex() + (output instanceof GatheringBuffer gathering ? gathering.getSharedBytes() : 0);
+    }
+
     /** Reads a count of items that take at least one byte each. */
     static int readLength(WireInput input) {
-        long length = readLong(input);
+        return checkLength(readLong(input), input);
+    }
+
+    static int checkLength(long length, WireInput input) {
         if (length < 0 || length > input.buffer.remaining()) {
             throw new MalformedMessageException(
                     "length is " + length + ", but " + input.buffer.remaining() + " bytes remain");

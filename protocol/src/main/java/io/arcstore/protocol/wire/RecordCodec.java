@@ -1,5 +1,6 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.format.OptionalField;
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -7,30 +8,61 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The components of a record in order. Each direction is one composed method handle, so no component is boxed. All
- * handles have erased types, which lets records share the classes that the JVM generates for them.
+ * The {@link OptionalFields} of a record, then its required components in order. Each direction is one composed method
+ * handle, so no required component is boxed. All handles have erased types, which lets records share the classes that the
+ * JVM generates for them.
  *
  * @param writer {@code (Object, ByteBuf)void}
- * @param reader {@code (WireInput)Object}
+ * @param reader {@code (WireInput, Object[] optionalValues)Object}
  */
-record RecordCodec(Class<?> type, MethodHandle writer, MethodHandle reader) implements ValueCodec {
+record RecordCodec(Class<?> type, OptionalFields optionalFields, MethodHandle writer, MethodHandle reader)
+        implements ValueCodec {
     private static final MethodType WRITER_TYPE = MethodType.methodType(void.class, Object.class, ByteBuf.class);
     private static final MethodType READER_TYPE = MethodType.methodType(Object.class, WireInput.class);
 
-    static RecordCodec create(Class<?> type) {
+    /** {@code isVariant} says that a tag separates the optional fields from the required components. */
+    static RecordCodec create(Class<?> type, boolean isVariant) {
         try {
-            return compose(type, type.getRecordComponents(), MethodHandles.lookup());
+            return compose(type, isVariant ? 0 : computeLevel(type), MethodHandles.lookup());
         } catch (ReflectiveOperationException e) {
             throw new UnsupportedTypeError("cannot access the components of " + type, e);
         }
     }
 
-    private static RecordCodec compose(Class<?> type, RecordComponent[] components, MethodHandles.Lookup lookup)
+    private static int computeLevel(Class<?> type) {
+        RecordComponent first = findFirstRequired(type);
+        if (first == null || first.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+            return 0;
+        }
+        Class<?> firstType = first.getType();
+        if (firstType == double.class || firstType == Double.class) {
+            throw new UnsupportedTypeError(type
+                    + " starts with a double, which can equal the marker of an optional field; reorder its components");
+        }
+        if (firstType.isRecord()) {
+            return 1 + computeLevel(firstType);
+        }
+        return firstType.isInterface() && firstType.isSealed() ? 1 : 0;
+    }
+
+    static @Nullable RecordComponent findFirstRequired(Class<?> type) {
+        for (RecordComponent component : type.getRecordComponents()) {
+            if (!component.isAnnotationPresent(OptionalField.class)) {
+                return component;
+            }
+        }
+        return null;
+    }
+
+    private static RecordCodec compose(Class<?> type, int level, MethodHandles.Lookup lookup)
             throws ReflectiveOperationException {
+        RecordComponent[] components = type.getRecordComponents();
         Class<?>[] componentTypes = new Class<?>[components.length];
         for (int index = 0; index < components.length; index++) {
             componentTypes[index] = components[index].getType();
@@ -38,11 +70,24 @@ record RecordCodec(Class<?> type, MethodHandle writer, MethodHandle reader) impl
         Constructor<?> constructor = type.getDeclaredConstructor(componentTypes);
         constructor.setAccessible(true);
         MethodHandle reader = MethodHandles.dropArguments(
-                erase(lookup.unreflectConstructor(constructor)), components.length, WireInput.class);
+                erase(lookup.unreflectConstructor(constructor)), components.length, WireInput.class, Object[].class);
         MethodHandle writer = MethodHandles.empty(WRITER_TYPE);
+        List<OptionalFields.Field> optionalFields = new ArrayList<>();
 
         // A fold runs its combiner before its target, so wrapping from the last component yields declaration order.
         for (int index = components.length - 1; index >= 0; index--) {
+            Method accessorMethod = components[index].getAccessor();
+            accessorMethod.setAccessible(true);
+            MethodHandle accessor = erase(lookup.unreflect(accessorMethod));
+            if (components[index].isAnnotationPresent(OptionalField.class)) {
+                reader = MethodHandles.foldArguments(
+                        reader,
+                        index,
+                        createOptionalGetter(
+                                optionalFields.size(), accessor.type().returnType()));
+                optionalFields.add(OptionalFields.Field.create(components[index], accessor));
+                continue;
+            }
             MethodHandle componentWriter;
             MethodHandle componentReader;
             if (componentTypes[index].isPrimitive()) {
@@ -55,13 +100,17 @@ record RecordCodec(Class<?> type, MethodHandle writer, MethodHandle reader) impl
                 componentReader = lookup.findVirtual(ValueCodec.class, "read", READER_TYPE)
                         .bindTo(codec);
             }
-            Method accessor = components[index].getAccessor();
-            accessor.setAccessible(true);
-            writer = MethodHandles.foldArguments(
-                    writer, MethodHandles.filterArguments(componentWriter, 0, erase(lookup.unreflect(accessor))));
+            writer = MethodHandles.foldArguments(writer, MethodHandles.filterArguments(componentWriter, 0, accessor));
             reader = MethodHandles.foldArguments(reader, index, componentReader);
         }
-        return new RecordCodec(type, writer, reader);
+        return new RecordCodec(type, OptionalFields.create(type, level, optionalFields), writer, reader);
+    }
+
+    /** Returns {@code (WireInput, Object[] optionalValues)valueType}, which selects {@code optionalValues[index]}. */
+    private static MethodHandle createOptionalGetter(int index, Class<?> valueType) {
+        MethodHandle getter = MethodHandles.insertArguments(MethodHandles.arrayElementGetter(Object[].class), 1, index);
+        return MethodHandles.dropArguments(
+                getter.asType(getter.type().changeReturnType(valueType)), 0, WireInput.class);
     }
 
     private static MethodHandle erase(MethodHandle handle) {
@@ -70,6 +119,19 @@ record RecordCodec(Class<?> type, MethodHandle writer, MethodHandle reader) impl
 
     @Override
     public void write(@Nullable Object value, ByteBuf output) {
+        writeOptional(value, output);
+        writeRequired(value, output);
+    }
+
+    void writeOptional(@Nullable Object value, ByteBuf output) {
+        try {
+            optionalFields.write(value, output);
+        } catch (Throwable e) {
+            throw toUnchecked(e);
+        }
+    }
+
+    void writeRequired(@Nullable Object value, ByteBuf output) {
         try {
             writer.invokeExact(value, output);
         } catch (Throwable e) {
@@ -79,8 +141,12 @@ record RecordCodec(Class<?> type, MethodHandle writer, MethodHandle reader) impl
 
     @Override
     public Object read(WireInput input) {
+        return readRequired(input, optionalFields.read(input));
+    }
+
+    Object readRequired(WireInput input, @Nullable Object[] optionalValues) {
         try {
-            return (Object) reader.invokeExact(input);
+            return (Object) reader.invokeExact(input, optionalValues);
         } catch (Throwable e) {
             throw toUnchecked(e);
         }
@@ -102,7 +168,9 @@ record RecordCodec(Class<?> type, MethodHandle writer, MethodHandle reader) impl
                 String typeName = component.getType().isPrimitive()
                         ? component.getType().getName()
                         : ValueCodec.forType(component.getAnnotatedType()).describe(schema);
-                definition.add(component.getName() + ": " + typeName);
+                OptionalField optional = component.getAnnotation(OptionalField.class);
+                String suffix = optional == null ? "" : Schema.describeNumber(optional.value(), component);
+                definition.add(component.getName() + ": " + typeName + suffix);
             }
             return definition.toString();
         });

@@ -1,5 +1,7 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.format.Since;
+import java.lang.reflect.AnnotatedElement;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -29,6 +31,12 @@ final class Schema {
         return define(
                 type,
                 () -> IntStream.range(0, count).mapToObj(alternative).sorted().collect(Collectors.joining(" | ")));
+    }
+
+    /** Returns {@code #number}, followed by {@code @version} if {@code element} has a {@link Since}. */
+    static String describeNumber(int number, AnnotatedElement element) {
+        Since since = element.getAnnotation(Since.class);
+        return "#" + number + (since == null ? "" : "@" + since.value());
     }
 
     @Override

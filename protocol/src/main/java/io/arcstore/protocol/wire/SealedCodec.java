@@ -8,17 +8,29 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The tag of a subtype, then the subtype. Nested sealed interfaces are flattened, so a value has a single tag. */
-record SealedCodec(Class<?> type, Map<Class<?>, Integer> indexes, List<LazyCodec> subtypes, TagTable tags)
+/**
+ * The optional fields of a subtype, its tag, then its required components. Nested sealed interfaces are flattened, so a
+ * value has a single tag.
+ */
+record SealedCodec(Class<?> type, Map<Class<?>, Integer> indexes, List<LazyCodec<RecordCodec>> subtypes, TagTable tags)
         implements ValueCodec {
+    private static final ClassValue<RecordCodec> VARIANTS = new ClassValue<>() {
+        @Override
+        protected RecordCodec computeValue(Class<?> type) {
+            return RecordCodec.create(type, true);
+        }
+    };
+
+    private static final OptionalFields UNKNOWN_FIELDS = new OptionalFields(0, List.of(), new Object[0]);
+
     static SealedCodec create(Class<?> type) {
         List<Class<?>> leaves = new ArrayList<>();
         collectLeaves(type, leaves);
         IdentityHashMap<Class<?>, Integer> indexes = new IdentityHashMap<>();
-        List<LazyCodec> subtypes = new ArrayList<>();
+        List<LazyCodec<RecordCodec>> subtypes = new ArrayList<>();
         for (Class<?> leaf : leaves) {
             indexes.put(leaf, subtypes.size());
-            subtypes.add(new LazyCodec(leaf));
+            subtypes.add(new LazyCodec<>(VARIANTS, leaf));
         }
         return new SealedCodec(type, indexes, subtypes, new TagTable(type, leaves));
     }
@@ -39,14 +51,27 @@ record SealedCodec(Class<?> type, Map<Class<?>, Integer> indexes, List<LazyCodec
     public void write(@Nullable Object value, ByteBuf output) {
         int index =
                 Objects.requireNonNull(indexes.get(Objects.requireNonNull(value).getClass()));
+        RecordCodec subtype = subtypes.get(index).get();
+        subtype.writeOptional(value, output);
         tags.writeTag(index, output);
-        subtypes.get(index).get().write(value, output);
+        subtype.writeRequired(value, output);
     }
 
     @Override
     public @Nullable Object read(WireInput input) {
         input.enterSealedValue();
-        Object value = subtypes.get(tags.readIndex(input)).get().read(input);
+        int start = input.buffer.position();
+        UNKNOWN_FIELDS.read(input);
+        RecordCodec subtype = subtypes.get(tags.readIndex(input)).get();
+        int afterTag = input.buffer.position();
+        @Nullable Object[] optionalValues = subtype.optionalFields().defaults();
+        if (afterTag - start > Short.BYTES) {
+            // Only the tag says how to decode the fields that were skipped to reach it.
+            input.buffer.position(start);
+            optionalValues = subtype.optionalFields().read(input);
+            input.buffer.position(afterTag);
+        }
+        Object value = subtype.readRequired(input, optionalValues);
         input.exitSealedValue();
         return value;
     }

@@ -9,10 +9,12 @@ import java.util.List;
 /** The 16-bit {@link Tag}s of the variants of a sealed interface, or of the constants of an enum. */
 final class TagTable {
     private final Class<?> type;
+    private final List<? extends AnnotatedElement> variants;
     private final int[] tags;
 
     TagTable(Class<?> type, List<? extends AnnotatedElement> variants) {
         this.type = type;
+        this.variants = variants;
         this.tags = new int[variants.size()];
         Arrays.fill(tags, -1);
         for (int index = 0; index < tags.length; index++) {
@@ -50,7 +52,7 @@ final class TagTable {
     }
 
     String describeTag(int index, String name) {
-        return name + "#" + tags[index];
+        return name + Schema.describeNumber(tags[index], variants.get(index));
     }
 
     private int findIndex(int tag) {

@@ -26,7 +26,7 @@ interface ValueCodec {
             } else if (type.isEnum()) {
                 return EnumCodec.create(type);
             } else if (type.isRecord()) {
-                return RecordCodec.create(type);
+                return RecordCodec.create(type, false);
             } else if (type.isSealed()) {
                 return SealedCodec.create(type);
             }
@@ -45,6 +45,9 @@ interface ValueCodec {
     static ValueCodec forType(AnnotatedType type) {
         ValueCodec codec;
         if (type.getType() instanceof Class<?> plainType) {
+            if (plainType.isRecord() && RecordCodec.findFirstRequired(plainType) == null) {
+                throw new UnsupportedTypeError(plainType + " has no required component, so it can only be a variant");
+            }
             codec = BY_CLASS.get(plainType);
         } else if (type instanceof AnnotatedParameterizedType generic
                 && ((ParameterizedType) type.getType()).getRawType() == List.class) {
@@ -116,12 +119,6 @@ interface ValueCodec {
     record ListCodec(ValueCodec element) implements ValueCodec {
         /** Beyond this the list grows with the elements actually read, so a false count allocates little. */
         private static final int MAX_INITIAL_CAPACITY = 1024;
-
-        public ListCodec {
-            if (element instanceof RecordCodec record && record.type().getRecordComponents().length == 0) {
-                throw new UnsupportedTypeError("no encoding for a list of the empty " + record.type());
-            }
-        }
 
         @Override
         public void write(@Nullable Object value, ByteBuf output) {
