@@ -3,6 +3,8 @@ package io.arcstore.cli;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Consecutive free loopback ports below the ephemeral range. Holding the last one keeps concurrent tests away. */
 public final class PortRange implements AutoCloseable {
@@ -27,6 +29,19 @@ public final class PortRange implements AutoCloseable {
             }
         }
         throw failure;
+    }
+
+    /** Reserves the ports from {@code basePort} on, after waiting for a concurrent test that holds them. */
+    static PortRange reserveWhenFree(int basePort) {
+        List<PortRange> reserved = new ArrayList<>();
+        TestCluster.waitUntil("the ports from " + basePort + " are free", () -> {
+            try {
+                return reserved.add(reserveAt(basePort));
+            } catch (IOException _) {
+                return false;
+            }
+        });
+        return reserved.getFirst();
     }
 
     /** Returns the port at {@code index}, from 0 to 14. */

@@ -7,6 +7,7 @@ import io.arcstore.cli.cluster.Processes;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.options.ClusterFile;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,7 +31,21 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts a cluster that can grow to 14 nodes. {@code options} are passed to {@code cluster start}. */
     public static TestCluster start(Path directory, int nodeCount, String... options) throws IOException {
-        TestCluster cluster = new TestCluster(directory, PortRange.reserve());
+        return startOnPorts(directory, PortRange.reserve(), nodeCount, options);
+    }
+
+    /** Starts the stopped cluster in {@code directory}, on the ports that it was created with. */
+    public static TestCluster startExisting(Path directory) throws IOException {
+        ClusterFile file = ClusterFile.load(directory);
+        return startOnPorts(
+                directory,
+                PortRange.reserveWhenFree(URI.create(file.gateway()).getPort()),
+                file.nodes().size());
+    }
+
+    private static TestCluster startOnPorts(Path directory, PortRange ports, int nodeCount, String... options)
+            throws IOException {
+        TestCluster cluster = new TestCluster(directory, ports);
         List<String> arguments = new ArrayList<>(List.of(
                 "cluster",
                 "start",
