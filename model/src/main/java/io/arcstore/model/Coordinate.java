@@ -28,6 +28,19 @@ public record Coordinate(List<String> segments) {
         return new Coordinate(splitPath(path));
     }
 
+    /**
+     * Like {@link #parse}, for a coordinate that is written or granted. It refuses a trailing slash, with which a path that
+     * was built from an empty id would name the parent.
+     */
+    public static Coordinate parseStrictly(String path) {
+        if (path.endsWith("/")) {
+            throw createError(
+                    List.of(path),
+                    "ends with a slash, which usually means an empty id; add the id or remove the slash");
+        }
+        return parse(path);
+    }
+
     /** Returns the descendant at {@code relativePath}, or this coordinate if the path is empty. */
     public Coordinate resolve(String relativePath) {
         if (relativePath.isEmpty()) {

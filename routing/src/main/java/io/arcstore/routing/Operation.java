@@ -39,7 +39,7 @@ public record Operation(
         return new Operation(Mutation.Kind.DELETE_SUBTREE, coordinate, NO_JSON, Mutation.ANY_VERSION, null);
     }
 
-    /** Changes nothing; with a condition, it guards the other operations of a batch. */
+    /** Changes nothing, and guards the other operations of a batch. It fails with INVALID_REQUEST without a condition. */
     public static Operation check(String coordinate) {
         return new Operation(Mutation.Kind.CHECK, coordinate, NO_JSON, Mutation.ANY_VERSION, null);
     }

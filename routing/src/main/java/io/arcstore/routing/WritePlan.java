@@ -21,7 +21,7 @@ record WritePlan(
         Coordinate root = rootDepths.getRoot(Coordinate.parse(operations.get(0).coordinate()));
         List<Mutation> mutations = new ArrayList<>(operations.size());
         for (Operation operation : operations) {
-            Coordinate coordinate = Coordinate.parse(operation.coordinate());
+            Coordinate coordinate = Coordinate.parseStrictly(operation.coordinate());
             Coordinate ownRoot = rootDepths.getRoot(coordinate);
             if (!ownRoot.equals(root)) {
                 throw new ArcstoreException(

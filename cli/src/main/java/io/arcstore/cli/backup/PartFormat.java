@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.Deflater;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +25,15 @@ public final class PartFormat {
     private PartFormat() {}
 
     public static DataInputStream openInput(Path file) throws IOException {
-        return new DataInputStream(
-                new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES), BUFFER_BYTES));
+        return new DataInputStream(new BufferedInputStream(new GzipInput(Files.newInputStream(file)), BUFFER_BYTES));
     }
 
-    /** Returns the put that restores the next record, or null at the end. */
+    /** Returns the put that restores the next record, or null at the end, once the gzip checksum has matched. */
     public static @Nullable Operation readRecord(DataInputStream input) throws IOException {
         byte[] coordinate = readField(input, Limits.MAX_COORDINATE_BYTES);
+        if (coordinate.length == 0 && input.read() >= 0) {
+            throw new IOException("the part has data after its end marker");
+        }
         return coordinate.length == 0
                 ? null
                 : Operation.put(new String(coordinate, UTF_8), readField(input, Limits.MAX_DOCUMENT_BYTES));

@@ -2,10 +2,14 @@ package io.arcstore.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.arcstore.cli.backup.GzipInput;
 import io.arcstore.cli.console.Failures;
+import io.arcstore.client.options.PrivateFiles;
+import io.arcstore.client.options.PrivateFiles.ContentWriter;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import java.io.BufferedOutputStream;
+import java.io.EOFException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -15,12 +19,9 @@ import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /** Opens the files that commands name. {@code -} is a standard stream, and a name that ends in {@code .gz} is gzip. */
@@ -30,19 +31,17 @@ final class DataFiles {
     private static final int BUFFER_BYTES = 64 << 10;
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
-    /** Produces the content of a file. */
-    interface ContentWriter {
-        void writeContent(OutputStream stream) throws IOException;
-    }
-
     private DataFiles() {}
 
     /** Returns the content of {@code name} after its byte order mark, if it has one. */
     static InputStream openInput(String name) throws IOException {
         InputStream source = name.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(Path.of(name));
         try {
-            PushbackInputStream input = new PushbackInputStream(
-                    isGzip(name) ? new GZIPInputStream(source, BUFFER_BYTES) : source, BYTE_ORDER_MARK.length);
+            if (isGzip(name) && Files.isRegularFile(Path.of(name))) {
+                verifyGzipFile(Path.of(name));
+            }
+            PushbackInputStream input =
+                    new PushbackInputStream(isGzip(name) ? new GzipInput(source) : source, BYTE_ORDER_MARK.length);
             byte[] prefix = input.readNBytes(BYTE_ORDER_MARK.length);
             if (!Arrays.equals(prefix, BYTE_ORDER_MARK)) {
                 refuseOtherEncodings(prefix);
@@ -83,20 +82,22 @@ final class DataFiles {
         if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
             throw new IOException(name + " exists and is not a regular file; redirect standard output instead");
         }
-        Path temporaryFile =
-                Files.createTempFile(Objects.requireNonNull(file.getParent()).toRealPath(), ".arcstore-", ".tmp");
-        temporaryFile.toFile().deleteOnExit();
-        try (FileOutputStream target = new FileOutputStream(temporaryFile.toFile())) {
-            OutputStream encoder = isGzip(name) ? new GZIPOutputStream(target, BUFFER_BYTES) : target;
-            OutputStream stream = new BufferedOutputStream(encoder, BUFFER_BYTES);
-            content.writeContent(stream);
-            stream.flush();
-            if (encoder instanceof GZIPOutputStream gzip) {
-                gzip.finish();
+        PrivateFiles.replaceFile(file, target -> {
+            try (OutputStream stream = new BufferedOutputStream(
+                    isGzip(name) ? new GZIPOutputStream(target, BUFFER_BYTES) : target, BUFFER_BYTES)) {
+                content.writeContent(stream);
             }
-            target.getFD().sync();
+        });
+    }
+
+    /** The checksum of a member follows its data, so a single pass would store damaged documents before it failed. */
+    private static void verifyGzipFile(Path file) throws IOException {
+        try (InputStream source = Files.newInputStream(file);
+                InputStream input = new GzipInput(source)) {
+            input.transferTo(OutputStream.nullOutputStream());
+        } catch (EOFException _) {
+            // The data before a truncation is intact, and the second pass reports the line at which it ends.
         }
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** None of these prefixes is valid UTF-8. */

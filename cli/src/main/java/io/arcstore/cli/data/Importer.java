@@ -126,7 +126,7 @@ final class Importer {
     }
 
     private void addRecord(Operation record, long lineNumber, int byteCount) {
-        Coordinate coordinate = Coordinate.parse(record.coordinate());
+        Coordinate coordinate = Coordinate.parseStrictly(record.coordinate());
         Coordinate root = rootDepths.getRoot(coordinate);
         Batch batch = unsentByRoot.computeIfAbsent(root, _ -> new Batch(lineNumber));
         batch.operations.add(Operation.put(coordinate.toString(), record.json()));

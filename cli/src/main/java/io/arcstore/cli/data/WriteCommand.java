@@ -30,7 +30,8 @@ abstract class WriteCommand extends ClientCommand {
 
     @Override
     final int runCommand(ArcstoreClient client) throws IOException {
-        Operation operation = createOperation(Coordinate.parse(coordinate).toString());
+        Operation operation =
+                createOperation(Coordinate.parseStrictly(coordinate).toString());
         if (expectedVersion != null) {
             operation = operation.ifVersion(expectedVersion);
         }

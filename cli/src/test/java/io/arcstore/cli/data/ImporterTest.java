@@ -39,7 +39,7 @@ class ImporterTest {
     @ParameterizedTest
     @ValueSource(strings = {"\n", "\r\n", "\r"})
     void takesAByteOrderMarkBlankLinesAndAnyLineTerminator(String terminator) throws IOException {
-        String text = "\uFEFF" + formatRecord("a/é", "{\"x\": 1.0}") + "\n \t\n" + formatRecord("/a/2/", "null") + "{";
+        String text = "\uFEFF" + formatRecord("a/é", "{\"x\": 1.0}") + "\n \t\n" + formatRecord("/a/2", "null") + "{";
         for (String name : List.of("records.jsonl", "records.jsonl.gz")) {
             String file = directory.resolve(name).toString();
             DataFiles.writeFile(

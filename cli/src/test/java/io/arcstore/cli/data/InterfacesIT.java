@@ -106,10 +106,10 @@ class InterfacesIT {
 
         // A patch fails unless its interface resolves the coordinate to the imported document.
         cluster.run("import", file.toString()).requireSuccess();
-        cluster.run("patch", children.getLast() + "/", "{}").requireSuccess();
+        cluster.run("patch", "/" + children.getLast(), "{}").requireSuccess();
         for (String coordinate : coordinates) {
-            client.patch("/" + coordinate + "/", "{\"java\":1}".getBytes(UTF_8));
-            gateway.fetchText("PATCH", formatDocumentPath(coordinate + "/"), "{\"http\":1}");
+            client.patch("/" + coordinate, "{\"java\":1}".getBytes(UTF_8));
+            gateway.fetchText("PATCH", formatDocumentPath("/" + coordinate), "{\"http\":1}");
             gateway.fetchText(
                     "POST",
                     "/v1/batch",
@@ -120,10 +120,10 @@ class InterfacesIT {
         removeOneOwner(root);
 
         for (String coordinate : coordinates) {
-            String json = gateway.fetchText("GET", formatDocumentPath(coordinate), "");
+            String json = gateway.fetchText("GET", formatDocumentPath(coordinate + "/"), "");
             assertThat(JsonMapper.shared().readValue(json, Object.class))
                     .isEqualTo(Map.of("name", coordinate, "java", 1, "http", 1, "batch", 1));
-            assertThat(client.get(coordinate).orElseThrow().getJson())
+            assertThat(client.get(coordinate + "/").orElseThrow().getJson())
                     .asString(UTF_8)
                     .isEqualTo(json);
             assertThat(gateway.fetchJson("GET", "/v1/locate/" + GatewayClient.encodePath(coordinate), "")

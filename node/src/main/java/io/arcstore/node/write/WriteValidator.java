@@ -8,6 +8,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.json.JsonDocuments;
+import io.arcstore.model.json.JsonPatchSyntax;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
@@ -89,6 +90,17 @@ final class WriteValidator {
         } else if (mutation.json().length > 0) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST, "a " + mutation.kind() + " of '" + coordinate + "' takes no document");
+        }
+        if (mutation.kind() == Mutation.Kind.CHECK && mutation.expectedVersion() == Mutation.ANY_VERSION) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the check of '" + coordinate + "' has no condition, so it would guard nothing");
+        }
+        if (mutation.kind() == Mutation.Kind.PATCH && JsonPatchSyntax.isJsonPatch(mutation.json())) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_DOCUMENT,
+                    "the patch of '" + coordinate
+                            + "' is a JSON Patch (RFC 6902); expected a JSON Merge Patch (RFC 7396)");
         }
     }
 }

@@ -26,7 +26,7 @@ final class ApiRequest {
     private byte[] body = {};
     private int bodyLength;
 
-    /** Refuses an unknown or repeated query parameter, and a {@code Content-Length} above the limit. */
+    /** Refuses an unknown or repeated query parameter, a {@code Content-Length} above the limit, and unsafe headers. */
     ApiRequest(Endpoint endpoint, HttpRequest head, QueryStringDecoder target) {
         this.endpoint = endpoint;
         this.headers = head.headers();
@@ -35,6 +35,9 @@ final class ApiRequest {
         validateBodyLength(contentLength);
         this.maxBodyBytes = (int) contentLength;
         validateQuery();
+        if (endpoint.isWrite()) {
+            WriteHeaders.validate(head);
+        }
     }
 
     Endpoint getEndpoint() {
@@ -82,7 +85,10 @@ final class ApiRequest {
         };
     }
 
-    /** Decodes the coordinate in the path. Library decoders replace invalid UTF-8, which would merge distinct paths. */
+    /**
+     * Decodes the coordinate in the path, in which {@code %2F} is a separator too. Library decoders replace invalid UTF-8,
+     * which would merge distinct paths.
+     */
     String getCoordinate() {
         String encoded = target.rawPath().substring(endpoint.getCoordinateOffset());
         ByteBuffer bytes = ByteBuffer.allocate(encoded.length());
@@ -107,13 +113,7 @@ final class ApiRequest {
                     ErrorCode.INVALID_COORDINATE,
                     "coordinate has an invalid percent-encoding at offset " + index + "; encode a percent sign as %25");
         }
-        int value = HexFormat.fromHexDigits(encoded, index + 1, index + 3);
-        if (value == '/') {
-            throw new ArcstoreException(
-                    ErrorCode.INVALID_COORDINATE,
-                    "coordinate has a slash (%2F) inside a segment; percent-encode each segment separately");
-        }
-        return value;
+        return HexFormat.fromHexDigits(encoded, index + 1, index + 3);
     }
 
     private void validateBodyLength(long byteCount) {

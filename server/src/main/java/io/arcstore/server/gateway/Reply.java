@@ -63,7 +63,10 @@ record Reply(
     /** A failure other than an {@link ArcstoreException} is a defect, after which a write may have been applied. */
     static Reply ofFailure(Throwable failure) {
         if (unwrapFailure(failure) instanceof ArcstoreException refusal) {
-            return ofError(refusal.getCode(), String.valueOf(refusal.getMessage()));
+            Reply reply = ofError(refusal.getCode(), String.valueOf(refusal.getMessage()));
+            return refusal instanceof UnsupportedMediaException
+                    ? reply.withStatus(HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE)
+                    : reply;
         }
         LOG.error("A request failed with an unexpected exception; report this stack trace as a bug", failure);
         return ofError(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the log of the gateway");

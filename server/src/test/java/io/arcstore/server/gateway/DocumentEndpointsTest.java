@@ -41,7 +41,18 @@ class DocumentEndpointsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a+b,a+b", "a%20b,a b", "%2525,%25", "%c3%A9,é", "é,é", "a;b=c,a;b=c", "%3F%23,?#", "%F0%9F%9B%92,🛒"})
+    @CsvSource({
+        "a+b,a+b",
+        "a%20b,a b",
+        "%2525,%25",
+        "a%2fb%2Fc,a/b/c",
+        "%252F,%2F",
+        "%c3%A9,é",
+        "é,é",
+        "a;b=c,a;b=c",
+        "%3F%23,?#",
+        "%F0%9F%9B%92,🛒"
+    })
     void pathSegmentsAreDecodedExactlyOnce(String encoded, String expected) throws Exception {
         assertThat(fixture.exchangeText(GatewayFixture.formatHead("DELETE /v1/documents/users/" + encoded)))
                 .startsWith("HTTP/1.1 200");
@@ -55,7 +66,6 @@ class DocumentEndpointsTest {
             PATCH /v1/documents/a/b | 1 2 | 400 | INVALID_DOCUMENT | second JSON value
             PUT /v1/documents/a/%FF | 1 | 400 | INVALID_COORDINATE | UTF-8
             PUT /v1/documents/a/%4 | 1 | 400 | INVALID_COORDINATE | percent-encoding
-            PUT /v1/documents/a/b%2fc | 1 | 400 | INVALID_COORDINATE | slash
             DELETE /v1/documents/a/b#c | `` | 400 | INVALID_REQUEST | %23
             DELETE /v1/documents/a/b?recursive=yes | `` | 400 | INVALID_REQUEST | true or false
             DELETE /v1/documents/a/b?recursiv=true | `` | 400 | INVALID_REQUEST | 'recursiv' is unknown
