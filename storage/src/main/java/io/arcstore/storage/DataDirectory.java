@@ -38,6 +38,7 @@ public final class DataDirectory implements AutoCloseable {
     private final Path path;
     private final String nodeId;
     private final FileChannel lockChannel;
+    private final DataDisk disk;
     private String directoryId;
     private @Nullable Stores stores;
 
@@ -48,8 +49,15 @@ public final class DataDirectory implements AutoCloseable {
         this.path = path;
         this.nodeId = nodeId;
         this.lockChannel = lockChannel;
-        this.directoryId =
-                Files.exists(path.resolve(IDENTITY_FILE)) ? loadIdentity(path, nodeId) : createIdentity(path, nodeId);
+        this.disk = DataDisk.open(path);
+        try {
+            this.directoryId = disk.retryWhileFull(() -> Files.exists(path.resolve(IDENTITY_FILE))
+                    ? loadIdentity(path, nodeId)
+                    : createIdentity(path, nodeId));
+        } catch (IOException | RuntimeException exception) {
+            disk.close();
+            throw exception;
+        }
     }
 
     /**
@@ -125,7 +133,7 @@ public final class DataDirectory implements AutoCloseable {
         Path logDirectory = path.resolve(STORES_DIRECTORY).resolve("log");
         boolean isNew = !SegmentFiles.hasManifest(logDirectory);
         RocksDocumentStore documents = RocksDocumentStore.open(
-                logDirectory.resolveSibling("documents"), isNew, memoryBudgetBytes, eventLoop, onFatalError);
+                logDirectory.resolveSibling("documents"), disk, isNew, memoryBudgetBytes, eventLoop, onFatalError);
         try {
             if (isNew && documents.hasStoredBatches()) {
                 throw new CorruptDataException("the log in " + logDirectory + " is missing, but documents exist");
@@ -155,6 +163,7 @@ public final class DataDirectory implements AutoCloseable {
     public void close() throws IOException {
         if (lockChannel.isOpen()) {
             try (lockChannel) {
+                disk.close();
                 closeStores();
             } finally {
                 OPEN_PATHS.remove(path);

@@ -33,13 +33,14 @@ record RocksDatabase(
         RocksOptions options)
         implements AutoCloseable {
 
-    static RocksDatabase open(Path directory, boolean isCreationAllowed, long memoryBudgetBytes) throws IOException {
+    static RocksDatabase open(Path directory, boolean isCreationAllowed, long memoryBudgetBytes, long diskBytes)
+            throws IOException {
         if (!isCreationAllowed && !hasManifest(directory)) {
             throw new CorruptDataException("the document store in " + directory + " is missing, or has no manifest");
         }
         DurableFiles.createDirectories(directory);
         RocksDB.loadLibrary();
-        RocksOptions options = new RocksOptions(memoryBudgetBytes);
+        RocksOptions options = new RocksOptions(memoryBudgetBytes, diskBytes);
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         try {
             RocksDB rocks = RocksDB.open(

@@ -3,6 +3,7 @@ package io.arcstore.storage;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
+import io.arcstore.node.ErasureDeadline;
 import io.arcstore.node.port.DocumentImport;
 import io.arcstore.node.port.DocumentStore;
 import io.arcstore.node.port.StoreOperation;
@@ -37,10 +38,12 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private static final int MEASUREMENT_STEP_DOCUMENTS = 4096;
 
     private final RocksDatabase database;
+    private final DataDisk disk;
     private final CallbackDispatcher dispatcher;
     private final SizeReader sizeReader;
     private final UsageTable usage;
     private final SpaceReclaimer reclaimer;
+    private final StoreSpaceMonitor spaceMonitor;
     private final EmptyIntervalTracker emptyIntervalTracker = new EmptyIntervalTracker();
     private final WorkerPool writer;
     private final WorkerPool readers;
@@ -56,12 +59,19 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     /** A snapshot after {@code batchCount} calls of {@link #write}. */
     private record State(SharedSnapshot snapshot, long batchCount) {}
 
-    private RocksDocumentStore(RocksDatabase database, long memoryBudgetBytes, CallbackDispatcher dispatcher) {
+    private RocksDocumentStore(
+            RocksDatabase database,
+            DataDisk disk,
+            FullCompactionSchedule schedule,
+            long memoryBudgetBytes,
+            CallbackDispatcher dispatcher) {
         this.database = database;
+        this.disk = disk;
         this.dispatcher = dispatcher;
         sizeReader = new SizeReader(database.rocks(), new SizeCache(memoryBudgetBytes / 128));
         usage = new UsageTable(database);
-        reclaimer = new SpaceReclaimer(database, dispatcher);
+        reclaimer = new SpaceReclaimer(database, disk, schedule, dispatcher);
+        spaceMonitor = new StoreSpaceMonitor(database, disk, usage, reclaimer, dispatcher);
         writer = new WorkerPool("arcstore-store-writer", 1, dispatcher);
         readers = new WorkerPool("arcstore-reader", READER_THREAD_COUNT, dispatcher);
         bulkReader = new WorkerPool("arcstore-bulk-reader", 1, dispatcher);
@@ -73,17 +83,24 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
 
     static RocksDocumentStore open(
             Path directory,
+            DataDisk disk,
             boolean isCreationAllowed,
             long memoryBudgetBytes,
             Executor eventLoop,
             Consumer<Throwable> onFatalError)
             throws IOException {
-        RocksDatabase database = RocksDatabase.open(directory, isCreationAllowed, memoryBudgetBytes);
+        RocksDatabase database = disk.retryWhileFull(
+                () -> RocksDatabase.open(directory, isCreationAllowed, memoryBudgetBytes, disk.getTotalBytes()));
         try {
             RocksImporter.deleteAbandonedFiles(directory);
             RocksDocumentStore store = new RocksDocumentStore(
-                    database, memoryBudgetBytes, new CallbackDispatcher(eventLoop, onFatalError));
+                    database,
+                    disk,
+                    new FullCompactionSchedule(directory, disk, ErasureDeadline.DURATION),
+                    memoryBudgetBytes,
+                    new CallbackDispatcher(eventLoop, onFatalError));
             store.resumeMeasurements();
+            store.spaceMonitor.startPolling();
             return store;
         } catch (IOException | RuntimeException exception) {
             database.close();
@@ -122,7 +139,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     @Override
     public void flush(Runnable onDurable) {
         writer.submitTask(() -> flusher.submitTask(() -> {
-            database.flushMemtables(true);
+            disk.runWithSpace(() -> database.flushMemtables(true));
             dispatcher.dispatchCallback(onDurable);
         }));
     }
@@ -183,6 +200,9 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     public void close() {
         dispatcher.stop();
         if (writeBatch.isOwningHandle()) {
+            // Ends the calls that wait for a flush, which a full disk can delay forever.
+            database.rocks().cancelAllBackgroundWork(false);
+            spaceMonitor.close();
             writer.close();
             sizeReader.close();
             readers.close();
@@ -226,7 +246,8 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                         emptyIntervalTracker,
                         writeBatch)
                 .translateBatch(operations);
-        database.writeBatch(writeBatch);
+        spaceMonitor.awaitFreeMemtable();
+        disk.runWithSpace(() -> database.writeBatch(writeBatch));
         writeBatch.clear();
         latestState = new State(captureLatestState(), batchCount);
         previous.release();
@@ -256,7 +277,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
 
     private void commitImport(long arcId, Usage importedUsage, WorkerPool.Task ingestion) {
         writer.submitTask(() -> {
-            ingestion.run();
+            disk.runWithSpace(ingestion::run);
             emptyIntervalTracker.clear();
             sizeReader.getCache().clear();
             usage.recordImport(arcId, importedUsage);

@@ -20,7 +20,8 @@ import org.rocksdb.WriteOptions;
 
 /**
  * The tuning of RocksDB, measured in journal/storage-documents.md. It owns the native objects that it creates. Memtables,
- * indexes and filters are all charged to one block cache, whose capacity is the memory budget.
+ * indexes and filters are all charged to one block cache, whose capacity is the memory budget. On a disk below 100 GiB,
+ * memtables, files and compactions shrink with the disk, which keeps their temporary space at a fixed share of it.
  */
 final class RocksOptions implements AutoCloseable {
     static final long MIN_MEMORY_BUDGET_BYTES = 16 << 20;
@@ -32,27 +33,41 @@ final class RocksOptions implements AutoCloseable {
     private static final int FILTER_BITS_PER_KEY = 10;
 
     /** With two, writes stop when a checkpoint asks for a flush while another one runs. */
-    private static final int MAX_MEMTABLE_COUNT = 3;
+    static final int MAX_MEMTABLE_COUNT = 3;
+    /** Never reached, because {@link StoreSpaceMonitor#awaitFreeMemtable} stops the writer first. */
+    private static final int STALL_MEMTABLE_COUNT = 16;
+    /** One flush and three compactions. */
+    private static final int BACKGROUND_JOB_COUNT = 4;
+    /** The size of level 0 at which it is compacted, and the largest target size of the level below it. */
+    private static final int MEMTABLES_PER_TOP_LEVEL = 4;
     /** Every read examines the range tombstones of the memtable. */
     private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 64;
     /** A file is compacted if half of this many adjacent entries are tombstones. */
     private static final int TOMBSTONE_WINDOW_ENTRIES = 4096;
 
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
-    private final long memoryBudgetBytes;
     private final long memtableBytes;
+    private final long fileBytes;
+    private final long maxCompactionBytes;
     private final Cache blockCache;
 
-    RocksOptions(long memoryBudgetBytes) {
+    RocksOptions(long memoryBudgetBytes, long diskBytes) {
         if (memoryBudgetBytes < MIN_MEMORY_BUDGET_BYTES) {
             throw new IllegalArgumentException(
                     "memoryBudgetBytes is " + memoryBudgetBytes + "; expected at least " + MIN_MEMORY_BUDGET_BYTES);
         }
-        this.memoryBudgetBytes = memoryBudgetBytes;
-        memtableBytes = Math.min(memoryBudgetBytes / 4, MAX_MEMTABLE_BYTES);
+        memtableBytes = Math.min(memoryBudgetBytes / 4, Math.clamp(diskBytes / 256, 1 << 20, MAX_MEMTABLE_BYTES));
+        fileBytes = Math.min(memoryBudgetBytes / 2, Math.clamp(diskBytes / 1024, 256 << 10, 64 << 20));
+        maxCompactionBytes = Math.clamp(diskBytes / 64, 16 * fileBytes, 25 * fileBytes);
         int shardBits = Long.numberOfTrailingZeros(Long.highestOneBit(memoryBudgetBytes / MIN_CACHE_SHARD_BYTES));
         blockCache = new LRUCache(memoryBudgetBytes, Math.min(shardBits, MAX_CACHE_SHARD_BITS), false, 0.5);
         nativeObjects.add(blockCache);
+    }
+
+    /** Returns the input of the compactions that can run together: that of level 0, which has no limit, and two others. */
+    long getCompactionBytes(TableStatistics tables) {
+        long topLevelBytes = Math.max(tables.topLevelBytes(), 2 * MEMTABLES_PER_TOP_LEVEL * memtableBytes);
+        return Math.min(tables.fileBytes(), topLevelBytes + 2 * maxCompactionBytes);
     }
 
     DBOptions createDatabaseOptions(boolean isCreationAllowed) {
@@ -66,7 +81,7 @@ final class RocksOptions implements AutoCloseable {
                 .setWriteBufferManager(registerObject(new WriteBufferManager(3 * memtableBytes, blockCache)))
                 .setAllowConcurrentMemtableWrite(false)
                 .setAvoidUnnecessaryBlockingIO(true)
-                .setMaxBackgroundJobs(4)
+                .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
                 .setMaxFileOpeningThreads(2)
                 // Spreads the writeback of a new file, which would otherwise delay the syncs of the log.
                 .setBytesPerSync(1 << 20)
@@ -99,10 +114,11 @@ final class RocksOptions implements AutoCloseable {
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setWriteBufferSize(memtableBytes)
-                .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
+                .setMaxWriteBufferNumber(STALL_MEMTABLE_COUNT)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setTargetFileSizeBase(Math.min(memoryBudgetBytes / 2, 64 << 20))
-                .setMaxBytesForLevelBase(4 * memtableBytes);
+                .setTargetFileSizeBase(fileBytes)
+                .setMaxCompactionBytes(maxCompactionBytes)
+                .setMaxBytesForLevelBase(MEMTABLES_PER_TOP_LEVEL * memtableBytes);
     }
 
     /** Metadata is rewritten often and read only at a start, so it has no filters and stays out of document files. */
@@ -110,7 +126,7 @@ final class RocksOptions implements AutoCloseable {
         return registerObject(new ColumnFamilyOptions())
                 .setTableFormatConfig(createTableConfig())
                 .setWriteBufferSize(memtableBytes / 2)
-                .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
+                .setMaxWriteBufferNumber(STALL_MEMTABLE_COUNT)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION);
     }
 

@@ -1,7 +1,11 @@
 package io.arcstore.storage;
 
 import io.arcstore.model.Position;
+import io.arcstore.storage.FullCompactionSchedule.Horizon;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +22,7 @@ import org.rocksdb.Slice;
  * works in rounds with a pause after each, so that a long series of deletions shares few compactions.
  *
  * <p>Only the writer thread records deletions and usage. Readers report the tombstones that {@link ReclamationPolicy} has
- * missed, for example because of a restart, or because a snapshot kept them through a compaction.
+ * missed, and the {@link FullCompactionSchedule} bounds whatever remains.
  */
 final class SpaceReclaimer implements AutoCloseable {
     /** The pause after a round is as long as the round, up to this limit. */
@@ -29,7 +33,12 @@ final class SpaceReclaimer implements AutoCloseable {
     /** Reports are ignored for this many times the duration of the last round, which limits them to 5% of a core. */
     private static final int REPORT_BACKOFF_FACTOR = 20;
 
+    /** Each range also costs a flush and a compaction of level 0, so more are left to a full compaction that is due. */
+    private static final int MAX_RANGES_BEFORE_FULL_COMPACTION = 4;
+
     private final RocksDatabase database;
+    private final DataDisk disk;
+    private final FullCompactionSchedule schedule;
     private final WorkerPool compactor;
     private final CompactRangeOptions compactionOptions = new CompactRangeOptions();
     private final CountDownLatch closeSignal = new CountDownLatch(1);
@@ -40,10 +49,14 @@ final class SpaceReclaimer implements AutoCloseable {
     // Guarded by this.
     private final ReclamationPolicy policy = new ReclamationPolicy(this::estimateRangeBytes);
     private boolean isRoundQueued;
+    private boolean isFullCompactionDue;
     private long nextReportNanos = System.nanoTime();
 
-    SpaceReclaimer(RocksDatabase database, CallbackDispatcher dispatcher) {
+    SpaceReclaimer(
+            RocksDatabase database, DataDisk disk, FullCompactionSchedule schedule, CallbackDispatcher dispatcher) {
         this.database = database;
+        this.disk = disk;
+        this.schedule = schedule;
         compactor = new WorkerPool("arcstore-reclaim", 1, dispatcher);
         compactionOptions.setExclusiveManualCompaction(false);
         // Otherwise a file can reach the last level by a move, with its tombstones.
@@ -84,6 +97,15 @@ final class SpaceReclaimer implements AutoCloseable {
         }
     }
 
+    synchronized void reportGarbage(Horizon horizon, long tableBytes, long garbageBytes) {
+        isFullCompactionDue = schedule.isDue(horizon, tableBytes, garbageBytes);
+        queueRoundIfDue();
+    }
+
+    synchronized boolean isBusy() {
+        return isRoundQueued;
+    }
+
     @Override
     public void close() {
         closeSignal.countDown();
@@ -93,30 +115,74 @@ final class SpaceReclaimer implements AutoCloseable {
     }
 
     private void queueRoundIfDue() {
-        if (!isRoundQueued && policy.hasDueRanges()) {
-            isRoundQueued = true;
+        if (!isRoundQueued && updateRoundQueued()) {
             compactor.submitTask(this::runRounds);
         }
     }
 
-    private void runRounds() throws RocksDBException, InterruptedException {
-        for (List<KeyRange> ranges = takeRanges(); !ranges.isEmpty(); ranges = takeRanges()) {
+    private synchronized boolean updateRoundQueued() {
+        isRoundQueued = isFullCompactionDue || policy.hasDueRanges();
+        return isRoundQueued;
+    }
+
+    private void runRounds() throws RocksDBException, IOException, InterruptedException {
+        while (updateRoundQueued()) {
             long startNanos = System.nanoTime();
-            for (KeyRange range : ranges) {
-                database.rocks()
-                        .compactRange(database.documents(), range.encodeStart(), range.encodeEnd(), compactionOptions);
-            }
+            runRound();
             long roundNanos = System.nanoTime() - startNanos;
-            ignoreReports(REPORT_BACKOFF_FACTOR * roundNanos);
-            if (closeSignal.await(Math.clamp(roundNanos, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS), TimeUnit.NANOSECONDS)) {
+            ignoreReports(REPORT_BACKOFF_FACTOR * Math.min(roundNanos, MAX_PAUSE_NANOS));
+            long maxPauseNanos = disk.getSpace().isFull() ? MIN_PAUSE_NANOS : MAX_PAUSE_NANOS;
+            if (closeSignal.await(Math.clamp(roundNanos, MIN_PAUSE_NANOS, maxPauseNanos), TimeUnit.NANOSECONDS)) {
                 return;
             }
         }
     }
 
-    private synchronized List<KeyRange> takeRanges() {
-        isRoundQueued = policy.hasDueRanges();
-        return policy.takeDueRanges();
+    /** Work that finds the disk full stays due. */
+    private void runRound() throws RocksDBException, IOException {
+        disk.applyBudget();
+        Deque<KeyRange> ranges = takeRanges();
+        try {
+            while (!ranges.isEmpty() && !(ranges.size() > MAX_RANGES_BEFORE_FULL_COMPACTION && isFullCompactionDue())) {
+                KeyRange range = ranges.getFirst();
+                database.rocks()
+                        .compactRange(database.documents(), range.encodeStart(), range.encodeEnd(), compactionOptions);
+                ranges.removeFirst();
+                disk.applyBudget();
+            }
+            if (isFullCompactionDue()) {
+                ranges.addAll(takeRanges());
+                compactAllTables();
+                ranges.clear();
+            }
+        } catch (RocksDBException exception) {
+            if (!DataDisk.isOutOfSpace(exception)) {
+                throw exception;
+            }
+        } finally {
+            restoreRanges(ranges);
+        }
+    }
+
+    /** The metadata holds documents too, in prepared transactions. */
+    private void compactAllTables() throws RocksDBException, IOException {
+        Horizon horizon = Horizon.measureHorizon(database.rocks());
+        database.flushMemtables(true);
+        database.rocks().compactRange(database.metadata(), null, null, compactionOptions);
+        database.rocks().compactRange(database.documents(), null, null, compactionOptions);
+        schedule.recordCompaction(horizon);
+    }
+
+    private synchronized boolean isFullCompactionDue() {
+        return isFullCompactionDue;
+    }
+
+    private synchronized Deque<KeyRange> takeRanges() {
+        return new ArrayDeque<>(policy.takeDueRanges());
+    }
+
+    private synchronized void restoreRanges(Deque<KeyRange> ranges) {
+        ranges.forEach(policy::addDueRange);
     }
 
     private synchronized void ignoreReports(long durationNanos) {

@@ -42,6 +42,11 @@ final class UsageTable {
         return publishedCounters.get(arcId);
     }
 
+    /** Returns the usage of all arcs as of the last written batch. Any thread may call it. */
+    Usage sumPublished() {
+        return publishedCounters.values().stream().map(UsageCounter::usage).reduce(Usage.ZERO, Usage::add);
+    }
+
     boolean isTracked(long arcId) {
         return counters.containsKey(arcId);
     }

@@ -33,6 +33,7 @@ final class BenchmarkStore implements AutoCloseable {
 
     private final Path directory;
     private final List<byte[]> sampleDocuments;
+    private final DataDisk disk;
     private final RocksDocumentStore store;
     private final List<StoreOperation> batch = new ArrayList<>();
     private final Random random = new Random(1);
@@ -43,8 +44,10 @@ final class BenchmarkStore implements AutoCloseable {
         sampleDocuments = Files.readAllLines(sampleFile).stream()
                 .map(line -> line.getBytes(UTF_8))
                 .toList();
+        DurableFiles.createDirectories(directory);
+        disk = DataDisk.open(directory);
         store = RocksDocumentStore.open(
-                directory, true, MEMORY_BUDGET_BYTES, Runnable::run, Throwable::printStackTrace);
+                directory, disk, true, MEMORY_BUDGET_BYTES, Runnable::run, Throwable::printStackTrace);
 
         addOperation(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO));
     }
@@ -109,6 +112,7 @@ final class BenchmarkStore implements AutoCloseable {
 
     @Override
     public void close() {
+        disk.close();
         store.close();
     }
 }

@@ -38,13 +38,15 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
     Path directory;
 
     private final TestEventLoop loop = new TestEventLoop();
+    private DataDisk disk;
     private RocksDocumentStore openStore;
 
     @Override
     protected DocumentStore restartStore() {
         closeStore();
         try {
-            openStore = RocksDocumentStore.open(directory, true, 32 << 20, loop, loop::recordFatalError);
+            disk = DataDisk.open(directory);
+            openStore = RocksDocumentStore.open(directory, disk, true, 32 << 20, loop, loop::recordFatalError);
             return openStore;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -59,6 +61,7 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
     @AfterEach
     void closeStore() {
         if (openStore != null) {
+            disk.close();
             openStore.close();
         }
     }

@@ -1,0 +1,191 @@
+package io.arcstore.storage;
+
+import io.arcstore.protocol.DiskSpace;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The free space of the file system that holds a data directory. A thread measures it and applies the {@link DiskBudget}:
+ * it publishes whether the node must refuse growth, and resizes the {@link BallastFile}. Other programs can still take the
+ * last byte, so every write goes through {@link #retryWhileFull}. See journal/disk-space.md. It is thread-safe.
+ */
+final class DataDisk implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDisk.class);
+
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long AMPLE_SPACE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RELEASE_STEP_BYTES = 1 << 20;
+
+    /** Only a start gets this part of the ballast. */
+    private static final long START_BALLAST_BYTES = 6 << 20;
+
+    /** The manifest and options of RocksDB, a log segment, and the first election of each arc. */
+    private static final long BYTES_PER_START = 2 << 20;
+
+    private final Path directory;
+    private final FileStore fileStore;
+    private final long totalBytes;
+    private final BallastFile ballast;
+    private volatile DiskSpace space;
+    private volatile boolean isClosed;
+
+    // Guarded by this.
+    private @Nullable Supplier<StoreFootprint> storePoller;
+
+    interface Operation<T extends @Nullable Object, E extends Exception> {
+        T run() throws E;
+    }
+
+    interface Action<E extends Exception> {
+        void run() throws E;
+    }
+
+    private DataDisk(Path directory) throws IOException {
+        this.directory = directory;
+        fileStore = Files.getFileStore(directory);
+        totalBytes = fileStore.getTotalSpace();
+        ballast = new BallastFile(directory.resolve(BallastFile.NAME));
+        space = measureBudget(StoreFootprint.EMPTY).toDiskSpace(false);
+    }
+
+    static DataDisk open(Path directory) throws IOException {
+        DataDisk disk = new DataDisk(directory);
+        disk.releaseBallast(BYTES_PER_START - disk.fileStore.getUsableSpace(), 0);
+        Thread.ofPlatform().name("arcstore-disk").daemon().start(disk::pollUntilClosed);
+        return disk;
+    }
+
+    /** Returns whether {@code failure} or one of its causes reports a lack of disk space. */
+    static boolean isOutOfSpace(@Nullable Throwable failure) {
+        if (failure == null) {
+            return false;
+        }
+        // The Java binding has no code for Status::CompactionTooLarge, and Java has no exception type for ENOSPC.
+        String message = String.valueOf(failure.getMessage());
+        return (failure instanceof RocksDBException exception
+                        && exception.getStatus() != null
+                        && exception.getStatus().getCode() == Status.Code.Undefined)
+                || message.endsWith("No space left on device")
+                || message.endsWith("Disk quota exceeded")
+                || isOutOfSpace(failure.getCause());
+    }
+
+    /** Returns the size of the file system when it was opened. */
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    /** Returns the last measurement, without blocking. */
+    DiskSpace getSpace() {
+        return space;
+    }
+
+    /** Sets what each measurement calls. No call of the previous {@code poller} is in progress on return. */
+    synchronized void setStorePoller(@Nullable Supplier<StoreFootprint> poller) {
+        storePoller = poller;
+        applyBudget();
+    }
+
+    /**
+     * Runs {@code operation}, and repeats it while it fails for lack of space: at once with a step of the ballast, or else
+     * after a delay. After {@link #close} the failure is thrown.
+     */
+    <T extends @Nullable Object, E extends Exception> T retryWhileFull(Operation<T, E> operation) throws E {
+        boolean hasWaited = false;
+        while (true) {
+            try {
+                return operation.run();
+            } catch (Exception failure) {
+                if (isClosed || !isOutOfSpace(failure)) {
+                    throw failure;
+                }
+            }
+            if (!releaseBallast(RELEASE_STEP_BYTES, START_BALLAST_BYTES)) {
+                if (!hasWaited) {
+                    LOGGER.error("The disk of {} has no free byte. Writes and deletes wait for space.", directory);
+                    hasWaited = true;
+                }
+                LockSupport.parkNanos(POLL_NANOS);
+            }
+        }
+    }
+
+    /** Like {@link #retryWhileFull}, without a result. */
+    <E extends Exception> void runWithSpace(Action<E> action) throws E {
+        this.<Boolean, E>retryWhileFull(() -> {
+            action.run();
+            return true;
+        });
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+    }
+
+    private void pollUntilClosed() {
+        while (!isClosed) {
+            LockSupport.parkNanos(applyBudget() ? AMPLE_SPACE_POLL_NANOS : POLL_NANOS);
+        }
+    }
+
+    /** Measures the disk and the store, resizes the ballast, and returns whether the space is ample. */
+    synchronized boolean applyBudget() {
+        if (isClosed || storePoller == null) {
+            return false;
+        }
+        try {
+            DiskBudget budget = measureBudget(storePoller.get());
+            publishSpace(budget.toDiskSpace(space.isFull()));
+            ballast.resizeTo(budget.getTargetBallastBytes());
+            return budget.hasAmpleSpace();
+        } catch (IOException failure) {
+            logFailure(failure);
+            return !isOutOfSpace(failure);
+        }
+    }
+
+    private DiskBudget measureBudget(StoreFootprint footprint) throws IOException {
+        return new DiskBudget(totalBytes, fileStore.getUsableSpace(), ballast.getByteCount(), footprint);
+    }
+
+    private void publishSpace(DiskSpace measured) {
+        if (measured.isFull() && !space.isFull()) {
+            LOGGER.warn("The disk of {} is full. Writes that add data get DISK_FULL.", directory);
+        } else if (!measured.isFull() && space.isFull()) {
+            LOGGER.info("The disk of {} has {} MiB to spare. Writes resume.", directory, measured.spareBytes() >> 20);
+        }
+        space = measured;
+    }
+
+    /** Releases up to {@code byteCount} of the ballast beyond {@code retainedBytes}, and returns whether there was any. */
+    private synchronized boolean releaseBallast(long byteCount, long retainedBytes) {
+        long ballastBytes = ballast.getByteCount();
+        if (byteCount <= 0 || ballastBytes <= retainedBytes) {
+            return false;
+        }
+        try {
+            ballast.resizeTo(Math.max(retainedBytes, ballastBytes - byteCount));
+            return true;
+        } catch (IOException failure) {
+            logFailure(failure);
+            return false;
+        }
+    }
+
+    private void logFailure(IOException failure) {
+        if (!isOutOfSpace(failure)) {
+            LOGGER.warn("Cannot measure or reserve the space of {}: {}", directory, failure.toString());
+        }
+    }
+}

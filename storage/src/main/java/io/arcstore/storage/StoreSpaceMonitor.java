@@ -1,0 +1,114 @@
+package io.arcstore.storage;
+
+import io.arcstore.storage.FullCompactionSchedule.Horizon;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Polls RocksDB on the thread of the {@link DataDisk}. It reports the footprint, starts the full compactions that are due,
+ * and repeats a flush that found the disk full, which RocksDB does only for a compaction.
+ */
+final class StoreSpaceMonitor implements AutoCloseable {
+    private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private final RocksDatabase database;
+    private final DataDisk disk;
+    private final UsageTable usage;
+    private final SpaceReclaimer reclaimer;
+    private final CallbackDispatcher dispatcher;
+    private final WorkerPool flushRetrier;
+    private final AtomicBoolean isFlushRequested = new AtomicBoolean();
+
+    // Guarded by disk.
+    private TableStatistics tables = new TableStatistics(0, 0, 0);
+    private long measuredVersion = -1;
+    private StoreFootprint footprint = StoreFootprint.EMPTY;
+    private boolean wasFlushAbandoned;
+
+    StoreSpaceMonitor(
+            RocksDatabase database,
+            DataDisk disk,
+            UsageTable usage,
+            SpaceReclaimer reclaimer,
+            CallbackDispatcher dispatcher) {
+        this.database = database;
+        this.disk = disk;
+        this.usage = usage;
+        this.reclaimer = reclaimer;
+        this.dispatcher = dispatcher;
+        flushRetrier = new WorkerPool("arcstore-flush-retry", 1, dispatcher);
+    }
+
+    /** The usage counters must have been published. */
+    void startPolling() {
+        disk.setStorePoller(this::pollStore);
+    }
+
+    /**
+     * Blocks the writer while all memtables are full. Inside RocksDB it would also block the request that repeats a failed
+     * flush.
+     */
+    void awaitFreeMemtable() throws RocksDBException {
+        for (ColumnFamilyHandle family : List.of(database.documents(), database.metadata())) {
+            while (!dispatcher.isStopped()
+                    && database.rocks().getLongProperty(family, "rocksdb.num-immutable-mem-table")
+                            >= RocksOptions.MAX_MEMTABLE_COUNT) {
+                LockSupport.parkNanos(FLUSH_POLL_NANOS);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        disk.setStorePoller(null);
+        flushRetrier.close();
+    }
+
+    private StoreFootprint pollStore() {
+        try {
+            footprint = inspectDatabase(database.rocks(), database.metadata());
+        } catch (RocksDBException _) {
+            // A table file is unreadable. The last footprint stays in force until that is repaired.
+        }
+        return footprint;
+    }
+
+    private StoreFootprint inspectDatabase(RocksDB rocks, ColumnFamilyHandle metadata) throws RocksDBException {
+        boolean isFlushDue = rocks.getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0;
+        retryFlush(isFlushDue && rocks.getLongProperty("rocksdb.num-running-flushes") == 0);
+        long version = rocks.getLongProperty("rocksdb.current-super-version-number");
+        if (version != measuredVersion) {
+            measuredVersion = version;
+            tables = TableStatistics.measureTables(rocks);
+        }
+        reclaimer.reportGarbage(
+                Horizon.measureHorizon(rocks), tables.fileBytes(), tables.estimateGarbageBytes(usage.sumPublished()));
+        long metadataBytes = rocks.getLongProperty(metadata, "rocksdb.live-sst-files-size");
+        return new StoreFootprint(
+                tables.fileBytes(),
+                tables.getCompressionRatio(),
+                rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables")
+                        + metadataBytes
+                        + database.options().getCompactionBytes(tables),
+                isFlushDue
+                        || reclaimer.isBusy()
+                        || rocks.getAggregatedLongProperty("rocksdb.compaction-pending") > 0
+                        || rocks.getLongProperty("rocksdb.num-running-compactions") > 0);
+    }
+
+    /** A flush that is about to start looks abandoned too, but not in two successive polls. */
+    private void retryFlush(boolean isFlushAbandoned) {
+        if (isFlushAbandoned && wasFlushAbandoned && !isFlushRequested.getAndSet(true)) {
+            flushRetrier.submitTask(() -> {
+                disk.runWithSpace(() -> database.flushMemtables(false));
+                isFlushRequested.set(false);
+            });
+        }
+        wasFlushAbandoned = isFlushAbandoned;
+    }
+}

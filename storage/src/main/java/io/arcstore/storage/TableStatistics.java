@@ -1,0 +1,44 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.Usage;
+import java.util.List;
+import java.util.Map;
+import org.rocksdb.ColumnFamilyMetaData;
+import org.rocksdb.LevelMetaData;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The sizes of the table files of the documents.
+ *
+ * @param rawBytes their keys and values before compression, with obsolete versions and tombstones
+ * @param topLevelBytes level 0 and the level below it, which one compaction rewrites whole
+ */
+record TableStatistics(long fileBytes, long rawBytes, long topLevelBytes) {
+    /** The lane, the sequence number and the version, which {@link Usage} does not count. */
+    private static final int OVERHEAD_BYTES_PER_DOCUMENT = 1 + 2 * Long.BYTES;
+
+    /** Added to both sizes, so that a few documents do not decide the compression ratio. */
+    private static final double PRIOR_BYTES = 16 << 20;
+
+    static TableStatistics measureTables(RocksDB rocks) throws RocksDBException {
+        ColumnFamilyMetaData tables = rocks.getColumnFamilyMetaData();
+        List<LevelMetaData> levels = tables.levels();
+        int baseLevel = (int) rocks.getLongProperty("rocksdb.base-level");
+        Map<String, String> properties = rocks.getMapProperty("rocksdb.aggregated-table-properties");
+        return new TableStatistics(
+                tables.size(),
+                Long.parseLong(properties.get("raw_key_size")) + Long.parseLong(properties.get("raw_value_size")),
+                levels.getFirst().size() + levels.get(baseLevel).size());
+    }
+
+    double getCompressionRatio() {
+        return (rawBytes + PRIOR_BYTES) / (fileBytes + PRIOR_BYTES);
+    }
+
+    /** Estimates the file bytes that a full compaction would free, if the store holds the documents of {@code live}. */
+    long estimateGarbageBytes(Usage live) {
+        double liveBytes = (double) live.byteCount() + OVERHEAD_BYTES_PER_DOCUMENT * (double) live.documentCount();
+        return liveBytes >= rawBytes ? 0 : (long) (fileBytes * (1 - liveBytes / rawBytes));
+    }
+}
