@@ -1,7 +1,7 @@
 package io.arcstore.model;
 
 /**
- * Cluster-wide settings. {@code replicationFactor} and {@code rootDepths} never change.
+ * Cluster-wide settings. {@code rootDepths} never changes.
  *
  * @param migrationBytesPerSecond the rate at which one node may receive snapshots
  * @param maxArcBytes the logical size above which an arc is split

@@ -34,7 +34,15 @@ public sealed interface ControllerRequest extends Request {
     record ChangeSettings(
             @Nullable Long migrationBytesPerSecond,
             @Nullable Long maxArcBytes,
-            @Nullable Long rebuildDelayMillis) implements ControllerRequest {}
+            @Nullable Long rebuildDelayMillis,
+            @Nullable Integer replicationFactor)
+            implements ControllerRequest {
+        /** Creates a change that keeps the replication factor. */
+        public ChangeSettings(
+                @Nullable Long migrationBytesPerSecond, @Nullable Long maxArcBytes, @Nullable Long rebuildDelayMillis) {
+            this(migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, null);
+        }
+    }
 
     /**
      * Adds {@code nodeIds} to the drained nodes, then proceeds like {@link AwaitFences}.

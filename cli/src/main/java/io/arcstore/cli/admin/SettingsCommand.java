@@ -16,6 +16,12 @@ import picocli.CommandLine.Option;
 @Command(name = "set", description = "Change cluster settings at run time, and print all of them.")
 public final class SettingsCommand extends AdminCommand {
     @Option(
+            names = "--replication-factor",
+            paramLabel = "R",
+            description = "Copies of each document: 1, 3 or 5. 'cluster wait' returns when every arc has them.")
+    private @Nullable Integer replicationFactor;
+
+    @Option(
             names = "--migration-bytes-per-second",
             paramLabel = "BYTES",
             description = "The rate at which one node may receive replicas.")
@@ -32,11 +38,10 @@ public final class SettingsCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) {
-        if (migrationBytesPerSecond != null || maxArcBytes != null || rebuildDelayMillis != null) {
-            ControllerCalls.call(
-                    client,
-                    new ControllerRequest.ChangeSettings(migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis),
-                    ControllerResponse.Committed.class);
+        var change = new ControllerRequest.ChangeSettings(
+                migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, replicationFactor);
+        if (!change.equals(new ControllerRequest.ChangeSettings(null, null, null))) {
+            ControllerCalls.call(client, change, ControllerResponse.Committed.class);
         }
         printSettings(ControllerCalls.fetchLatestTopology(client));
         return 0;

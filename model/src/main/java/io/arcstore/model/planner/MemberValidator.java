@@ -20,10 +20,6 @@ public final class MemberValidator {
     private MemberValidator() {}
 
     public static void validateMembers(ClusterSettings settings, List<Member> members) {
-        int factor = settings.replicationFactor();
-        if (factor != 1 && factor != 3 && factor != 5) {
-            throw createError("replication factor is " + factor + "; expected 1, 3 or 5");
-        }
         Set<String> ids = new HashSet<>();
         Map<String, String> idsByAddress = new HashMap<>();
         for (Member member : members) {
@@ -36,6 +32,14 @@ public final class MemberValidator {
                 throw createError(
                         "duplicate address " + member.address() + " of nodes " + otherId + " and " + member.id());
             }
+        }
+        validateReplicationFactor(settings.replicationFactor(), members);
+    }
+
+    /** Checks that {@code factor} is supported, and that enough of {@code members} are not leaving. */
+    public static void validateReplicationFactor(int factor, List<Member> members) {
+        if (factor != 1 && factor != 3 && factor != 5) {
+            throw createError("replication factor is " + factor + "; expected 1, 3 or 5");
         }
         validateNodeCount(factor, findRemaining(members, List.of()).size(), "the cluster has");
     }

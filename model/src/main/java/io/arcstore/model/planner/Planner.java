@@ -43,6 +43,7 @@ public final class Planner {
         Layout layout = new Layout(topology, input);
         OwnerRepair repair = new OwnerRepair(layout);
         repair.resizeController(input.isRebalancingAllowed());
+        new ReplicaCountRepair(layout).resizeArcs();
         repair.evacuateNodes(input.replacements());
         if (input.isRebalancingAllowed()) {
             repair.separateOwners();

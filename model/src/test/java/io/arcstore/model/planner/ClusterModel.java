@@ -39,7 +39,7 @@ final class ClusterModel {
     final List<Member> members;
     final Map<Long, Placement> placements = new TreeMap<>();
     final Map<Long, ArcLoad> loads = new TreeMap<>();
-    private final ClusterSettings settings;
+    private ClusterSettings settings;
 
     ClusterModel(int replicationFactor, List<Member> members) {
         this.settings = createSettings(replicationFactor);
@@ -126,6 +126,10 @@ final class ClusterModel {
         members.replaceAll(member -> member.id().equals(nodeId)
                 ? new Member(nodeId, member.address(), member.zone(), member.machine(), weight, isLeaving)
                 : member);
+    }
+
+    void setReplicationFactor(int replicationFactor) {
+        settings = createSettings(replicationFactor);
     }
 
     Plan createPlan() {

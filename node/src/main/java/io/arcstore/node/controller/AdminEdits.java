@@ -5,9 +5,11 @@ import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
+import io.arcstore.model.planner.MemberValidator;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +42,14 @@ final class AdminEdits {
 
     static void changeSettings(TopologyDraft draft, ControllerRequest.ChangeSettings change) {
         ClusterSettings current = draft.getBase().getSettings();
+        int replicationFactor = Objects.requireNonNullElse(change.replicationFactor(), current.replicationFactor());
+        if (replicationFactor != current.replicationFactor()) {
+            MemberValidator.validateReplicationFactor(
+                    replicationFactor, draft.getBase().getCluster().members());
+            draft.setRebalancing(true);
+        }
         draft.setSettings(new ClusterSettings(
-                current.replicationFactor(),
+                replicationFactor,
                 current.rootDepths(),
                 chooseSetting(
                         "migration rate in bytes per second",

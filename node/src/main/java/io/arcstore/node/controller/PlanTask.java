@@ -71,7 +71,11 @@ final class PlanTask {
                 input,
                 plan,
                 exactCount == topology.getPlacements().size(),
-                topology.getPlacements().stream().anyMatch(Placement::isChanging));
+                topology.getPlacements().stream().anyMatch(row -> row.isChanging() || lacksOwners(row)));
+    }
+
+    private boolean lacksOwners(Placement row) {
+        return row.arc().owners().size() < topology.getSettings().replicationFactor();
     }
 
     /** A replacement that already has replicas inherits none as a whole, since it would have to pass some on again. */
@@ -92,7 +96,7 @@ final class PlanTask {
      * A plan and what it was made from.
      *
      * @param areSizesExact whether every arc has reported its measured size and none is about to split
-     * @param hasPendingOrders whether {@code topology} has a move or a split in progress
+     * @param hasPendingOrders whether {@code topology} has a move or a split in progress, or an arc that waits for more owners
      */
     record Result(Topology topology, PlanInput input, Plan plan, boolean areSizesExact, boolean hasPendingOrders) {}
 }

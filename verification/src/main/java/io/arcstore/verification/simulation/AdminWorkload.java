@@ -30,7 +30,8 @@ final class AdminWorkload {
         DRAIN,
         ADD_NODE,
         REMOVE_NODE,
-        SET_WEIGHT
+        SET_WEIGHT,
+        SET_REPLICATION_FACTOR
     }
 
     private final SimulatedCluster cluster;
@@ -61,6 +62,7 @@ final class AdminWorkload {
         enableAction(Action.ADD_NODE, 0.1, 1);
         enableAction(Action.REMOVE_NODE, 0.1, 1);
         enableAction(Action.SET_WEIGHT, 0.03, 1);
+        enableAction(Action.SET_REPLICATION_FACTOR, 0.1, 2);
 
         for (int count = actions.isEmpty() ? 0 : random.nextInt(1, 3); count > 0; count--) {
             activeLoopCount++;
@@ -141,6 +143,9 @@ final class AdminWorkload {
                                         random.drawElements(memberIds, random.nextInt(1, 3)))
                                 : new ControllerRequest.ReplaceNode(
                                         random.drawElement(memberIds), memberIds.getLast()));
+            case SET_REPLICATION_FACTOR ->
+                operator.callController(new ControllerRequest.ChangeSettings(
+                        null, null, null, random.drawElement(List.of(1, 3, 3, 5))));
             case SET_WEIGHT ->
                 operator.changeMembers(
                         new ControllerRequest.SetWeight(random.drawElement(memberIds), random.nextInt(1, 4)));

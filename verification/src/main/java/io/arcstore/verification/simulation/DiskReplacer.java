@@ -3,6 +3,7 @@ package io.arcstore.verification.simulation;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
+import io.arcstore.model.Topology;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.RandomSource;
@@ -59,7 +60,12 @@ final class DiskReplacer {
         node.restoreDisk(images == null ? DiskImage.EMPTY : random.drawElement(images));
     }
 
+    /** Returns the fewest owners that an arc has or is about to have. They differ while the factor changes. */
     private int getReplicationFactor() {
-        return cluster.getTopology().getSettings().replicationFactor();
+        Topology topology = cluster.getTopology();
+        return topology.getPlacements().stream()
+                .mapToInt(row -> Math.min(
+                        row.arc().owners().size(), row.getTargetOwners().size()))
+                .reduce(topology.getSettings().replicationFactor(), Math::min);
     }
 }

@@ -122,7 +122,7 @@ public final class Simulation {
         int percentile = random.nextInt(100);
         if (percentile < 15) {
             diskReplacer.replaceAllButOneCopy();
-        } else if (percentile < 45 && config.settings().replicationFactor() > 1) {
+        } else if (percentile < 45 && cluster.getTopology().getSettings().replicationFactor() > 1) {
             new MinorityOutage(cluster, data.getRoots(), config.options().demotionNanos()).runOutage(faults);
             cluster.runFor(SETTLE_NANOS);
         }
