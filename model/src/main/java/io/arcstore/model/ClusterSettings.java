@@ -1,5 +1,8 @@
 package io.arcstore.model;
 
+import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
+
 /**
  * Cluster-wide settings. {@code rootDepths} never changes.
  *
@@ -7,6 +10,7 @@ package io.arcstore.model;
  * @param maxArcBytes the logical size above which an arc is split
  * @param rebuildDelayMillis how long a node stays unreachable before its replicas are rebuilt elsewhere
  * @param replicasPerNode how many replicas a node holds at least, roughly; more of them balance more finely
+ * @param isReplicationFactorExplicit whether an operator chose {@code replicationFactor}, which then never changes by itself
  */
 public record ClusterSettings(
         int replicationFactor,
@@ -14,7 +18,8 @@ public record ClusterSettings(
         long migrationBytesPerSecond,
         long maxArcBytes,
         long rebuildDelayMillis,
-        int replicasPerNode) {
+        int replicasPerNode,
+        @OptionalField(1) @Since(4) boolean isReplicationFactorExplicit) {
     private static final int DEFAULT_REPLICAS_PER_NODE = 60;
 
     public static final ClusterSettings DEFAULT =
@@ -34,5 +39,39 @@ public record ClusterSettings(
                 maxArcBytes,
                 rebuildDelayMillis,
                 DEFAULT_REPLICAS_PER_NODE);
+    }
+
+    /** Creates settings whose {@code replicationFactor} counts as a default. */
+    public ClusterSettings(
+            int replicationFactor,
+            RootDepths rootDepths,
+            long migrationBytesPerSecond,
+            long maxArcBytes,
+            long rebuildDelayMillis,
+            int replicasPerNode) {
+        this(
+                replicationFactor,
+                rootDepths,
+                migrationBytesPerSecond,
+                maxArcBytes,
+                rebuildDelayMillis,
+                replicasPerNode,
+                false);
+    }
+
+    public ClusterSettings withReplicationFactor(int factor) {
+        return new ClusterSettings(
+                factor,
+                rootDepths,
+                migrationBytesPerSecond,
+                maxArcBytes,
+                rebuildDelayMillis,
+                replicasPerNode,
+                isReplicationFactorExplicit);
+    }
+
+    /** Returns whether each document has one copy although no operator is known to have asked for that. */
+    public boolean isUnreplicatedByDefault() {
+        return replicationFactor == 1 && !isReplicationFactorExplicit;
     }
 }

@@ -3,6 +3,7 @@ package io.arcstore.protocol;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ public sealed interface ControllerRequest extends Request {
             @Nullable Long migrationBytesPerSecond,
             @Nullable Long maxArcBytes,
             @Nullable Long rebuildDelayMillis,
-            @Nullable Integer replicationFactor)
+            @OptionalField(1) @Nullable Integer replicationFactor)
             implements ControllerRequest {
         /** Creates a change that keeps the replication factor. */
         public ChangeSettings(

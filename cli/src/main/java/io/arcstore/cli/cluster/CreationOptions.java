@@ -14,12 +14,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** A picocli mixin with the settings that are fixed when a cluster is created. */
+/** A picocli mixin with the settings that are chosen when a cluster is created. */
 final class CreationOptions {
     @Option(
             names = "--replication-factor",
             paramLabel = "R",
-            description = "Copies of each document: 1, 3 or 5. Default: 3, or 1 for a single node.")
+            description =
+                    "Copies of each document: 1, 3 or 5. Default: 3, or 1 until a single node has grown to three.")
     private @Nullable Integer replicationFactor;
 
     @Option(
@@ -47,6 +48,8 @@ final class CreationOptions {
                 new RootDepths(rules),
                 defaults.migrationBytesPerSecond(),
                 defaults.maxArcBytes(),
-                defaults.rebuildDelayMillis());
+                defaults.rebuildDelayMillis(),
+                defaults.replicasPerNode(),
+                replicationFactor != null);
     }
 }

@@ -38,6 +38,12 @@ final class AdminEdits {
             case ControllerRequest.SetWeight set -> setWeight(topology, members, set.nodeId(), set.weight());
         }
         draft.setMembers(members);
+        int defaultFactor = ClusterSettings.DEFAULT.replicationFactor();
+        if (topology.getSettings().isUnreplicatedByDefault()
+                && countStayingNodes(topology.getCluster().members()) < defaultFactor
+                && countStayingNodes(members) >= defaultFactor) {
+            draft.setSettings(topology.getSettings().withReplicationFactor(defaultFactor));
+        }
     }
 
     static void changeSettings(TopologyDraft draft, ControllerRequest.ChangeSettings change) {
@@ -62,7 +68,8 @@ final class AdminEdits {
                         change.rebuildDelayMillis(),
                         current.rebuildDelayMillis(),
                         MIN_REBUILD_DELAY_MILLIS),
-                current.replicasPerNode()));
+                current.replicasPerNode(),
+                current.isReplicationFactorExplicit() || change.replicationFactor() != null));
     }
 
     static ArcstoreException createRefusal(String message) {
@@ -107,7 +114,7 @@ final class AdminEdits {
                 putMember(members, member, member.weight(), true);
             }
         }
-        long nodeCount = members.stream().filter(member -> !member.isLeaving()).count();
+        long nodeCount = countStayingNodes(members);
         String prefix = "removing " + String.join(", ", nodeIds) + " would leave too few ";
         if (nodeCount < replicationFactor) {
             throw createRefusal(prefix + "nodes: " + nodeCount + " for a replication factor of " + replicationFactor
@@ -142,6 +149,10 @@ final class AdminEdits {
     private static void putMember(List<Member> members, Member old, double weight, boolean isLeaving) {
         Member updated = new Member(old.id(), old.address(), old.zone(), old.machine(), weight, isLeaving);
         members.replaceAll(member -> member.id().equals(old.id()) ? updated : member);
+    }
+
+    private static long countStayingNodes(List<Member> members) {
+        return members.stream().filter(member -> !member.isLeaving()).count();
     }
 
     private static long countStayingZones(List<Member> members) {
