@@ -1,6 +1,9 @@
 package io.arcstore.model;
 
+import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the topology that is not per arc.
@@ -17,15 +20,28 @@ public record ClusterState(
         List<String> removedNodeIds,
         List<String> drainedNodeIds,
         boolean isRebalancing,
-        List<AccessToken> tokens) {
-    /** Creates a state in which no change of the members is pending. */
+        List<AccessToken> tokens,
+        @OptionalField(1) @Since(4) @Nullable ClusterVersion version) {
+    /** Creates the state of a new cluster. */
     public ClusterState(
             long updatedEpoch,
             ClusterSettings settings,
             List<Member> members,
             List<String> removedNodeIds,
             List<String> drainedNodeIds) {
-        this(updatedEpoch, settings, members, removedNodeIds, drainedNodeIds, false, List.of());
+        this(
+                updatedEpoch,
+                settings,
+                members,
+                removedNodeIds,
+                drainedNodeIds,
+                false,
+                List.of(),
+                ClusterVersion.of(Release.CURRENT));
+    }
+
+    public ClusterVersion getVersion() {
+        return version == null ? ClusterVersion.INITIAL : version;
     }
 
     public boolean isDraining() {
@@ -34,6 +50,6 @@ public record ClusterState(
 
     public ClusterState withoutTokens() {
         return new ClusterState(
-                updatedEpoch, settings, members, removedNodeIds, drainedNodeIds, isRebalancing, List.of());
+                updatedEpoch, settings, members, removedNodeIds, drainedNodeIds, isRebalancing, List.of(), version);
     }
 }

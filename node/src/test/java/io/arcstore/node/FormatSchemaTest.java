@@ -2,6 +2,7 @@ package io.arcstore.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Release;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.NodeReport;
 import io.arcstore.node.state.ArcState;
@@ -91,7 +92,8 @@ class FormatSchemaTest {
         Files.writeString(Path.of("target", fileName), schema);
         String releasedSchema = Files.readString(Path.of("src/test/resources/schemas", fileName));
 
-        assertThat(new SchemaComparison(releasedSchema, schema, 4, isStored).findProblems())
+        assertThat(new SchemaComparison(releasedSchema, schema, Release.CURRENT.formatVersion(), isStored)
+                        .findProblems())
                 .isEmpty();
     }
 }

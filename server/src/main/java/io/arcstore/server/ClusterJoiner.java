@@ -4,6 +4,7 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
+import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.protocol.ControllerRequest;
@@ -74,8 +75,9 @@ final class ClusterJoiner implements AutoCloseable {
         suspensionEndNanos = System.nanoTime() + SUSPENSION_NANOS;
     }
 
-    /** Throws if {@code topology} bans this node, or has its id at another address. */
+    /** Throws if {@code topology} bans this node or its release, or has its id at another address. */
     void checkIdentity(Topology topology) {
+        topology.getCluster().getVersion().checkRelease(Release.CURRENT);
         if (topology.getCluster().removedNodeIds().contains(self.id())) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,

@@ -4,6 +4,7 @@ import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ClusterState;
+import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Fence;
 import io.arcstore.model.Member;
 import io.arcstore.model.Move;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The next epoch while it is being edited. Every edit of a row keeps the invariants of {@link Placement}. */
 final class TopologyDraft {
@@ -33,6 +35,7 @@ final class TopologyDraft {
     private final Set<String> drainedNodeIds;
     private boolean isRebalancing;
     private List<AccessToken> tokens;
+    private @Nullable ClusterVersion version;
     private long nextArcId;
 
     TopologyDraft(Topology base) {
@@ -44,6 +47,7 @@ final class TopologyDraft {
         drainedNodeIds = new LinkedHashSet<>(cluster.drainedNodeIds());
         isRebalancing = cluster.isRebalancing();
         tokens = cluster.tokens();
+        version = cluster.version();
     }
 
     /** Returns the topology without the edits. */
@@ -89,6 +93,13 @@ final class TopologyDraft {
 
     void setTokens(List<AccessToken> newTokens) {
         tokens = List.copyOf(newTokens);
+    }
+
+    /** Never lowers a version, so a delayed finalization cannot undo a later one. */
+    void raiseVersion(ClusterVersion target) {
+        ClusterVersion current = base.getCluster().getVersion();
+        version = new ClusterVersion(
+                Math.max(current.enabled(), target.enabled()), Math.max(current.required(), target.required()));
     }
 
     void setRebalancing(boolean newIsRebalancing) {
@@ -215,7 +226,14 @@ final class TopologyDraft {
 
     private ClusterState createCluster(long updatedEpoch) {
         return new ClusterState(
-                updatedEpoch, settings, members, removedNodeIds, List.copyOf(drainedNodeIds), isRebalancing, tokens);
+                updatedEpoch,
+                settings,
+                members,
+                removedNodeIds,
+                List.copyOf(drainedNodeIds),
+                isRebalancing,
+                tokens,
+                version);
     }
 
     private static List<String> joinDistinct(List<String> first, List<String> second) {

@@ -10,7 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Collects the messages of one iteration of the event loop into one frame per peer. */
+/**
+ * Collects the messages of one iteration of the event loop into one frame per peer. It drops those that the
+ * cluster version has not enabled, because a peer on the previous release would close the connection.
+ */
 public final class Outbox {
     /** A frame is sent at once when its bulk data reaches this size, which keeps it below the limit of the transport. */
     private static final long MAX_FRAME_PAYLOAD_BYTES = 4 << 20;
@@ -42,6 +45,9 @@ public final class Outbox {
 
     /** Sends a message that carries about {@code payloadBytes} of documents or log entries. */
     public void send(String peerId, PeerMessage message, long payloadBytes) {
+        if (!topology.isEnabled(message)) {
+            return;
+        }
         PendingFrame frame = frames.computeIfAbsent(peerId, ignored -> new PendingFrame());
         frame.messages.add(message);
         frame.payloadBytes += payloadBytes;

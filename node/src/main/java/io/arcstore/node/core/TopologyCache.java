@@ -1,7 +1,9 @@
 package io.arcstore.node.core;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Placement;
+import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.port.Transport;
@@ -9,6 +11,7 @@ import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.protocol.wire.Codec;
+import io.arcstore.protocol.wire.FormatVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +27,7 @@ public final class TopologyCache {
     private final Transport transport;
     private final List<Consumer<TopologyDelta>> listeners = new ArrayList<>();
     private @Nullable Topology topology;
+    private int durableRequiredVersion;
 
     public TopologyCache(BufferedStore store, Transport transport) {
         this.store = store;
@@ -52,6 +56,8 @@ public final class TopologyCache {
         List<byte[]> values = metadata.getValues(MetadataKind.TOPOLOGY);
         if (!values.isEmpty()) {
             topology = Topology.create(decodeTopology(values));
+            getVersion().checkRelease(Release.CURRENT);
+            durableRequiredVersion = getVersion().required();
             publishAddresses();
         }
     }
@@ -69,12 +75,28 @@ public final class TopologyCache {
         return Objects.requireNonNull(topology, "the node belongs to no cluster");
     }
 
-    /** Adopts {@code delta} if it applies to the current topology. */
+    public ClusterVersion getVersion() {
+        return get().getCluster().getVersion();
+    }
+
+    /** Returns the format version below which a release refuses the disk of this node, even after a crash. */
+    public int getDurableRequiredVersion() {
+        return durableRequiredVersion;
+    }
+
+    /** Returns whether the cluster has enabled everything that the message or command {@code value} uses. */
+    public boolean isEnabled(Object value) {
+        return FormatVersions.isSupported(value, getVersion().enabled());
+    }
+
+    /** Adopts {@code delta} if it applies to the current topology. Throws, which stops the node, if it excludes this release. */
     public void adopt(TopologyDelta delta) {
         if (topology == null ? delta.baseEpoch() != 0 : !topology.canApply(delta)) {
             return;
         }
         topology = topology == null ? Topology.create(delta) : topology.apply(delta);
+        ClusterVersion version = getVersion();
+        version.checkRelease(Release.CURRENT);
         store.putMetadata(MetadataKind.TOPOLOGY.createKey(0, 0), encodeHeader(topology));
         for (Placement placement : delta.placements()) {
             store.putMetadata(MetadataKind.TOPOLOGY.createKey(placement.arc().id(), 1), encodePlacement(placement));
@@ -82,6 +104,9 @@ public final class TopologyCache {
         if (delta.placements().stream().anyMatch(placement -> placement.arc().id() == Arc.CONTROLLER_ID)) {
             // After a power cut, the controller recovers by the owners in this topology, and nobody can correct them.
             store.flush(() -> {});
+        }
+        if (version.required() > durableRequiredVersion) {
+            store.flush(() -> durableRequiredVersion = Math.max(durableRequiredVersion, version.required()));
         }
         if (delta.cluster() != null) {
             publishAddresses();

@@ -17,7 +17,7 @@ record EnumCodec(Class<?> type, List<Enum<?>> constants, TagTable tags) implemen
                 new TagTable(type, constants.stream().map(EnumCodec::getField).toList()));
     }
 
-    private static Field getField(Enum<?> constant) {
+    static Field getField(Enum<?> constant) {
         try {
             return constant.getDeclaringClass().getField(constant.name());
         } catch (NoSuchFieldException e) {

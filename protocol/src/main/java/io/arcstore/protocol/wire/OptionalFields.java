@@ -46,8 +46,7 @@ record OptionalFields(
             ValueCodec codec = type.isPrimitive()
                     ? BoxCodec.create(MethodType.methodType(type).wrap().returnType())
                     : ValueCodec.forType(component.getAnnotatedType());
-            boolean isNullable = codec instanceof ValueCodec.NullableCodec;
-            if (!isNullable && !DEFAULTS.containsKey(type)) {
+            if (!(codec instanceof ValueCodec.NullableCodec) && !DEFAULTS.containsKey(type)) {
                 throw new UnsupportedTypeError("the optional field " + component.getName() + " of "
                         + component.getDeclaringRecord() + " has no default; annotate its type with @Nullable");
             }
@@ -55,8 +54,14 @@ record OptionalFields(
                     component.getAnnotation(OptionalField.class).value(),
                     accessor.asType(MethodType.genericMethodType(1)),
                     codec,
-                    isNullable ? null : DEFAULTS.get(type));
+                    getDefault(component));
         }
+    }
+
+    static @Nullable Object getDefault(RecordComponent component) {
+        return component.getAnnotatedType().isAnnotationPresent(Nullable.class)
+                ? null
+                : DEFAULTS.get(component.getType());
     }
 
     static OptionalFields create(Class<?> type, int level, List<Field> fields) {

@@ -9,6 +9,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -60,15 +61,23 @@ record RecordCodec(Class<?> type, OptionalFields optionalFields, MethodHandle wr
         return null;
     }
 
+    static Constructor<?> getConstructor(Class<?> type) {
+        try {
+            Constructor<?> constructor = type.getDeclaredConstructor(Arrays.stream(type.getRecordComponents())
+                    .map(RecordComponent::getType)
+                    .toArray(Class<?>[]::new));
+            constructor.setAccessible(true);
+            return constructor;
+        } catch (NoSuchMethodException e) {
+            throw new UnsupportedTypeError("cannot access the constructor of " + type, e);
+        }
+    }
+
     private static RecordCodec compose(Class<?> type, int level, MethodHandles.Lookup lookup)
             throws ReflectiveOperationException {
         RecordComponent[] components = type.getRecordComponents();
-        Class<?>[] componentTypes = new Class<?>[components.length];
-        for (int index = 0; index < components.length; index++) {
-            componentTypes[index] = components[index].getType();
-        }
-        Constructor<?> constructor = type.getDeclaredConstructor(componentTypes);
-        constructor.setAccessible(true);
+        Constructor<?> constructor = getConstructor(type);
+        Class<?>[] componentTypes = constructor.getParameterTypes();
         MethodHandle reader = MethodHandles.dropArguments(
                 erase(lookup.unreflectConstructor(constructor)), components.length, WireInput.class, Object[].class);
         MethodHandle writer = MethodHandles.empty(WRITER_TYPE);
