@@ -1,6 +1,7 @@
 package io.arcstore.cli;
 
 import io.arcstore.cli.admin.RecoverCommand;
+import io.arcstore.cli.admin.ScrubCommand;
 import io.arcstore.cli.admin.SettingsCommand;
 import io.arcstore.cli.admin.WaitCommand;
 import io.arcstore.cli.cluster.ClusterAddCommand;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Command;
             ClusterInitCommand.class,
             WaitCommand.class,
             SettingsCommand.class,
+            ScrubCommand.class,
             RecoverCommand.class
         })
 public final class ClusterCommand {}

@@ -1,5 +1,6 @@
 package io.arcstore.model;
 
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
 /** Why a request failed. After a write, only {@link #OUTCOME_UNKNOWN} means that it may have been applied. */
@@ -34,6 +35,10 @@ public enum ErrorCode {
     DISK_FULL,
     @Tag(28133)
     RESUME_REFUSED,
+    /** The request needs a key range that is damaged on every owner. */
+    @Tag(1300)
+    @Since(4)
+    DATA_DAMAGED,
     /** Native protocol only: the arc has changed since the epoch of the request. */
     @Tag(1719)
     STALE_EPOCH,

@@ -18,6 +18,7 @@ import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadService;
 import io.arcstore.node.read.Witness;
+import io.arcstore.node.repair.RepairService;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.LeadershipAudit;
 import io.arcstore.node.replica.ReplicaEnvironment;
@@ -28,6 +29,7 @@ import io.arcstore.node.snapshot.ReadLatencyMonitor;
 import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.snapshot.SnapshotSender;
 import io.arcstore.node.split.ArcSurveyor;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.SharedLog;
 import io.arcstore.node.store.StoredMetadata;
@@ -55,9 +57,11 @@ import io.arcstore.protocol.PeerMessage.StatusQuery;
 import io.arcstore.protocol.PeerMessage.TopologyQuery;
 import io.arcstore.protocol.PeerMessage.TopologyUpdate;
 import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
+import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.protocol.SurveyRequest;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -83,6 +87,7 @@ public final class Node implements NodeEndpoint {
     private final ResultEviction resultEviction;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
+    private final RepairService repair;
     private final ReadConfirmer confirmer;
     private final ReadService reads;
     private final WriteService writes;
@@ -129,6 +134,7 @@ public final class Node implements NodeEndpoint {
         logRetention = new LogRetention(replicas, snapshotSender, options.retainedLogBytes());
         resultEviction = new ResultEviction(context, replicas);
         snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
+        repair = new RepairService(context, replicas, snapshotReceiver);
         confirmer = new ReadConfirmer(context);
         ArcScanner scanner = new ArcScanner(context);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
@@ -184,6 +190,8 @@ public final class Node implements NodeEndpoint {
             }
             case PieceRequest ignored ->
                 responder.accept(Response.Refusal.of(ErrorCode.FORBIDDEN, "only nodes may call the pieces of a root"));
+            case RepairRequest repairRequest -> repair.onPeerRequest(repairRequest, responder);
+            case ScrubRequest scrub -> repair.onScrubRequest(scrub, responder);
             case Request.RelayReports relay ->
                 responder.accept(controller.getReportRelay().acceptReports(relay.reports()));
             case SurveyRequest survey -> surveyor.onRequest(survey, responder);
@@ -322,6 +330,7 @@ public final class Node implements NodeEndpoint {
         resultEviction.runMaintenance();
         snapshotSender.closeIdleTransfers();
         snapshotReceiver.runTimeouts();
+        repair.runMaintenance();
         controller.runMaintenance();
     }
 
@@ -372,6 +381,11 @@ public final class Node implements NodeEndpoint {
         public void onReplicaChanged(ArcReplica replica) {
             controller.onArcChanged(replica.getArcId());
             crossArc.onArcChanged(replica.getArcId());
+        }
+
+        @Override
+        public void onComparisonBegun(ArcStateMachine machine) {
+            repair.onComparisonBegun(machine);
         }
     }
 }

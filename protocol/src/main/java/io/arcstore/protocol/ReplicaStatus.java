@@ -2,6 +2,7 @@ package io.arcstore.protocol;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Usage;
+import io.arcstore.model.format.OptionalField;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param awaitedNodes while the arc cannot elect a leader, the unreachable nodes that it waits for
  * @param readCount reads served by this replica instance
  * @param writeCount mutations applied by this replica instance
+ * @param isDamaged whether some of its documents are unreadable
+ * @param isUnrepairable whether no other owner has an intact copy of some of those
  */
 public record ReplicaStatus(
         Arc arc,
@@ -26,4 +29,6 @@ public record ReplicaStatus(
         List<String> liveVoters,
         List<String> awaitedNodes,
         long readCount,
-        long writeCount) {}
+        long writeCount,
+        @OptionalField(11) boolean isDamaged,
+        @OptionalField(12) boolean isUnrepairable) {}

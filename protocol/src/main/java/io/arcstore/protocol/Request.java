@@ -21,6 +21,8 @@ public sealed interface Request
                 Request.RelayReports,
                 SurveyRequest,
                 ControllerRequest,
+                RepairRequest,
+                ScrubRequest,
                 Request.DescribeNode,
                 PieceRequest {
     /**

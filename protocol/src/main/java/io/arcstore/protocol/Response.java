@@ -21,6 +21,7 @@ public sealed interface Response
                 Response.Done,
                 SurveyResponse,
                 ControllerResponse,
+                RepairResponse,
                 Response.NodeDescription,
                 Response.PieceResult,
                 Response.VoteResult {

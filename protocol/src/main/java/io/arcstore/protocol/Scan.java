@@ -14,6 +14,11 @@ public record Scan(Interval interval, boolean isDescending, int limit, int maxSe
         return new Scan(Interval.ofDocument(position), false, 1, Limits.MAX_COORDINATE_SEGMENTS);
     }
 
+    /** Returns the ascending scan of every document in {@code interval}. */
+    public static Scan ofInterval(Interval interval) {
+        return new Scan(interval, false, Integer.MAX_VALUE, Limits.MAX_COORDINATE_SEGMENTS);
+    }
+
     public Scan withInterval(Interval newInterval) {
         return new Scan(newInterval, isDescending, limit, maxSegmentCount);
     }

@@ -101,6 +101,9 @@ public final class StatusCommand extends ClientCommand {
         if (!node.isReachable()) {
             return "unreachable";
         }
+        if (StatusSummary.countDamagedReplicas(node) > 0) {
+            return "damaged";
+        }
         if (node.member().isLeaving()) {
             return "leaving";
         }

@@ -107,6 +107,8 @@ public final class StatusReporter {
                 replica.liveVoters(),
                 replica.awaitedNodes(),
                 replica.readCount(),
-                replica.writeCount());
+                replica.writeCount(),
+                replica.isDamaged(),
+                replica.isUnrepairable());
     }
 }

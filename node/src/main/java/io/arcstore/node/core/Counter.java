@@ -45,5 +45,17 @@ public enum Counter {
     CROSS_ARC_READ_CONFLICTS,
     /** Scans of empty intervals that cross-arc reads skipped because of a seal. */
     SEALED_SCANS_SKIPPED,
+    /** Times that a replica found new damage among its documents. */
+    DAMAGE_DETECTIONS,
+    /** Key ranges that were replaced by the copy of another owner, or emptied by an operator. */
+    REPAIRED_RANGES,
+    REPAIRED_DOCUMENTS,
+    /** Times that a suspended replica adopted the state of another one. */
+    STATE_TRANSFERS,
+    /** Completed reads of all files of the document store. */
+    FILE_VERIFICATIONS,
+    /** Completed comparisons of the replicas of a led arc. */
+    COMPARED_ARCS,
+    CHECKSUM_MISMATCHES,
     PEER_FRAMES_SENT
 }

@@ -4,11 +4,13 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.StoreSnapshot;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.Refusals;
 import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.state.Integrity;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.BackupRequest.CaptureArc;
@@ -16,6 +18,7 @@ import io.arcstore.protocol.BackupRequest.ReadCapturedArc;
 import io.arcstore.protocol.PieceRequest.ReadPiece;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.Entry;
 import java.util.HashMap;
 import java.util.List;
@@ -83,6 +86,8 @@ final class BackupSnapshots {
             responder.accept(refusals.createNotOwner(arcId, start, "has no replica of"));
         } else if (capture.holdNanos() > 0 && !replica.getRaft().isEstablishedLeader()) {
             responder.accept(refusals.createNotOwner(arcId, start, "does not lead"));
+        } else if (capture.isRetained() && replica.getIntegrity() != Integrity.INTACT) {
+            responder.accept(refusals.createDamaged(arcId));
         } else if (capture.isRetained() && snapshots.size() >= MAX_SNAPSHOTS) {
             responder.accept(refusals.createOverloaded(arcId));
         } else {
@@ -127,13 +132,22 @@ final class BackupSnapshots {
         readCount++;
         List<Scan> scans = ArcScanner.clipScans(List.of(read.scan()), retained.arc);
         int lane = retained.arc.extent().getLane();
-        retained.snapshot.read(view -> ScanExecutor.runScans(view, lane, scans, MAX_REPLY_BYTES), results -> {
-            readCount--;
-            if (read.scan().limit() > 0 && !results.getFirst().hasMore()) {
-                releaseSnapshot(key, retained);
-            }
-            responder.accept(new Response.PieceResult(read.lastVersion(), List.of(context.nodeId()), results, null));
-        });
+        retained.snapshot.read(
+                DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, lane, scans, MAX_REPLY_BYTES)),
+                scanned -> {
+                    readCount--;
+                    if (scanned.isEmpty()) {
+                        releaseSnapshot(key, retained);
+                        responder.accept(refusals.createDamaged(read.arcId()));
+                        return;
+                    }
+                    List<ScanResult> results = scanned.get();
+                    if (read.scan().limit() > 0 && !results.getFirst().hasMore()) {
+                        releaseSnapshot(key, retained);
+                    }
+                    responder.accept(
+                            new Response.PieceResult(read.lastVersion(), List.of(context.nodeId()), results, null));
+                });
     }
 
     private void releaseWhenIdle(Key key, Retained retained) {

@@ -5,10 +5,12 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.Refusals;
 import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.state.ArcDamage;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Response;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Proposes the steps of a transaction to the log of one piece. */
@@ -25,6 +27,12 @@ final class Participant {
         ArcReplica replica = replicas.find(arcId);
         if (replica == null || !replica.getRaft().canPropose()) {
             refusals.relayOrRefuse(arcId, root, request, responder);
+            return;
+        }
+        ArcDamage damage = Objects.requireNonNull(replica.findMachine()).getDamage();
+        if (command instanceof Command.PrepareTransaction prepare
+                && prepare.writes().stream().anyMatch(damage::preventsApplying)) {
+            responder.accept(refusals.createDamaged(arcId));
             return;
         }
         replica.propose(

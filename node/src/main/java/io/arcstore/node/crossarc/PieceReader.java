@@ -98,7 +98,11 @@ final class PieceReader {
             } else if (read.scans().isEmpty()) {
                 respond(machine, lastVersion, List.of());
             } else if (!scanner.scan(
-                    machine, read.root(), read.scans(), results -> respond(machine, lastVersion, results))) {
+                    machine,
+                    read.root(),
+                    read.scans(),
+                    scanned -> scanned.ifPresentOrElse(
+                            results -> respond(machine, lastVersion, results), this::refuseDamaged))) {
                 onFailed(ErrorCode.OVERLOADED, "has too many reads in progress for");
             }
         }
@@ -111,6 +115,11 @@ final class PieceReader {
             } else {
                 restartBarrier();
             }
+        }
+
+        private void refuseDamaged() {
+            holds.release(read.arcId(), read.holdId());
+            responder.accept(refusals.createDamaged(read.arcId()));
         }
 
         private void restartBarrier() {

@@ -120,7 +120,8 @@ final class TransactionCoordinator {
                             0,
                             new Vote.Failure(
                                     -1, ErrorCode.UNAVAILABLE, "the write was aborted: " + refusal.message())));
-                    isComplete = false;
+                    // A retry cannot bring back lost documents, so that refusal counts as a vote.
+                    isComplete &= refusal.code() == ErrorCode.DATA_DAMAGED;
                 }
             }
             boolean isTimedOut = !transaction.isDecided() && context.getNanos() - deadlineNanos >= 0;

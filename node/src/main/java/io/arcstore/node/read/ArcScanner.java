@@ -5,6 +5,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.StoreView;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.BufferedStore;
@@ -13,6 +14,7 @@ import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,29 +35,37 @@ public final class ArcScanner {
 
     /**
      * Runs scans that lie in the interval of the arc and, if {@code root} is given, in its subtree. The results are of
-     * the state now or later. The caller must check that the replica has kept its machine and extent until the callback.
+     * the state now or later. The caller must check that the replica has kept its machine and extent until the callback,
+     * which gets no results if the scans meet damage.
      *
      * @return false, without a callback, if too many reads of the store are in progress
      */
     public boolean scan(
-            ArcStateMachine machine, @Nullable Position root, List<Scan> scans, Consumer<List<ScanResult>> callback) {
+            ArcStateMachine machine,
+            @Nullable Position root,
+            List<Scan> scans,
+            Consumer<Optional<List<ScanResult>>> callback) {
         Keyspace keyspace = machine.getKeyspace();
         List<ScanResult> cached = root == null ? null : context.store().scanCache(keyspace, root.getRootHash(), scans);
         if (cached != null) {
             context.counters().increment(Counter.CACHE_HITS);
-            callback.accept(cached);
+            callback.accept(Optional.of(cached));
+            return true;
+        }
+        if (machine.getDamage().isStoreBehind()) {
+            callback.accept(Optional.empty());
             return true;
         }
         if (storeReadCount >= MAX_STORE_READS) {
             return false;
         }
         storeReadCount++;
-        Consumer<List<ScanResult>> onRead = results -> {
+        Consumer<Optional<List<ScanResult>>> onRead = results -> {
             storeReadCount--;
             callback.accept(results);
         };
-        Function<StoreView, List<ScanResult>> uncachedScan =
-                view -> ScanExecutor.runScans(view, keyspace.lane(), scans, BufferedStore.MAX_SCAN_BYTES);
+        Function<StoreView, Optional<List<ScanResult>>> uncachedScan = DamagedDataException.catchIn(
+                view -> ScanExecutor.runScans(view, keyspace.lane(), scans, BufferedStore.MAX_SCAN_BYTES));
         if (root == null) {
             context.store().readSnapshot(uncachedScan, onRead);
         } else if (isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {

@@ -19,6 +19,7 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.Entry;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +141,7 @@ public final class ReadService {
                 return;
             }
             List<Scan> scans = read.root() == null ? ArcScanner.clipScans(read.scans(), arc) : read.scans();
-            if (!scanner.scan(machine, read.root(), scans, results -> respond(machine, results))) {
+            if (!scanner.scan(machine, read.root(), scans, results -> onScanned(machine, results))) {
                 responder.accept(refusals.createOverloaded(read.arcId()));
             }
         }
@@ -148,6 +149,14 @@ public final class ReadService {
         @Override
         protected void onFailed(ErrorCode code, String reason) {
             responder.accept(refusals.createWithReason(read.arcId(), read.root(), code, reason));
+        }
+
+        private void onScanned(ArcStateMachine machine, Optional<List<ScanResult>> results) {
+            if (results.isPresent()) {
+                respond(machine, results.get());
+            } else {
+                responder.accept(refusals.createDamaged(read.arcId()));
+            }
         }
 
         private void respond(ArcStateMachine machine, List<ScanResult> results) {

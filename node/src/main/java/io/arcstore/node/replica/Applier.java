@@ -39,6 +39,8 @@ final class Applier {
     void applyCommitted() {
         while (!isWaiting
                 && isAttached()
+                && !machine.getDamage().hasDivergedState()
+                && !machine.getDamage().isStoreBehind()
                 && machine.getAppliedIndex() < replica.getRaft().getLog().getCommitIndex()) {
             if (store.isBackedUp(getStoreShare())) {
                 isWaiting = true;
@@ -56,7 +58,13 @@ final class Applier {
                 applyRun(run, workingSet);
             } else {
                 isWaiting = true;
-                workingSet.loadFromStore(store, machine.getKeyspace(), () -> continueRun(run, workingSet));
+                workingSet.loadFromStore(store, machine.getKeyspace(), isLoaded -> {
+                    if (isLoaded) {
+                        continueRun(run, workingSet);
+                    } else {
+                        replica.suspendApplying(machine, this::resume);
+                    }
+                });
             }
         }
     }
@@ -97,6 +105,7 @@ final class Applier {
     }
 
     private void applyRun(List<DecodedEntry> run, WorkingSet workingSet) {
+        machine.getDamage().setSuspended(false);
         double storeShare = getStoreShare();
         for (int offset = 0; offset < run.size() && isAttached(); offset++) {
             DecodedEntry decoded = run.get(offset);

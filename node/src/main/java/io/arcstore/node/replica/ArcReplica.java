@@ -12,6 +12,7 @@ import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Integrity;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.PeerMessage;
@@ -24,6 +25,7 @@ import io.arcstore.raft.Replica;
 import io.arcstore.raft.Voter;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ public final class ArcReplica {
     private static final long MAX_UNAPPLIED_BYTES = 24 << 20;
 
     private static final int MAX_WAITERS = 4096;
+    private static final long SUSPENSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final long arcId;
     private final NodeContext context;
@@ -121,6 +124,16 @@ public final class ArcReplica {
                         && log.getByteCount(machine.getAppliedIndex(), log.getLastIndex()) > MAX_UNAPPLIED_BYTES);
     }
 
+    public Integrity getIntegrity() {
+        return machine == null ? Integrity.INTACT : machine.getDamage().getIntegrity();
+    }
+
+    /** Takes note that another replica has committed the entry {@code index} of {@code term}. */
+    public void observeCommit(long index, long term) {
+        raft.observeCommit(index, term);
+        markDirty();
+    }
+
     public void countRead() {
         readCount++;
     }
@@ -166,7 +179,9 @@ public final class ArcReplica {
                 raft.getLiveVoters(),
                 raft.getAwaitedNodes(),
                 readCount,
-                machine == null ? 0 : machine.getWriteSample().getMutationCount());
+                machine == null ? 0 : machine.getWriteSample().getMutationCount(),
+                getIntegrity() != Integrity.INTACT,
+                getIntegrity() == Integrity.UNREPAIRABLE);
     }
 
     public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, int maxBytes, @Nullable Position after) {
@@ -178,10 +193,10 @@ public final class ArcReplica {
         if (machine == null) {
             return !isClosed && state.appliedIndex() >= minSnapshotIndex;
         }
-        raft.observeCommit(state.appliedIndex(), state.appliedTerm());
-        markDirty();
+        observeCommit(state.appliedIndex(), state.appliedTerm());
         // Entries that are committed but not applied may include a split, whose pieces have acknowledged entries here.
-        return state.appliedIndex() > raft.getLog().getCommitIndex() && isApplied();
+        return state.appliedIndex() > raft.getLog().getCommitIndex()
+                && (isApplied() || machine.getDamage().isSuspended());
     }
 
     /**
@@ -229,8 +244,29 @@ public final class ArcReplica {
         markDirty();
     }
 
+    /** Continues from {@code successor}, the state at a committed entry of this log, whose documents are in the open batch. */
+    public void replaceMachine(ArcStateMachine successor) {
+        Objects.requireNonNull(machine).replaceWith(successor);
+        machine = successor;
+        applier = new Applier(this, successor, context.store());
+        successor.getDamage().setStoreBehind(true);
+        context.store().runAfterWrites(() -> {
+            successor.getDamage().setStoreBehind(false);
+            markDirty();
+        });
+        proposals.onApplied(successor.getAppliedIndex(), RaftLog.UNKNOWN_TERM, new Outcome.Completed());
+        replicas.getEnvironment().onReplicaChanged(this);
+    }
+
+    /** Takes note that the next entries of {@code suspended} read a damaged document, and runs {@code retry} later. */
+    void suspendApplying(ArcStateMachine suspended, Runnable retry) {
+        suspended.getDamage().setSuspended(true);
+        context.scheduler().schedule(SUSPENSION_RETRY_NANOS, retry);
+    }
+
+    /** A damaged replica counts as having one, so that it is the last choice for a leadership. */
     boolean hasApplyBacklog() {
-        return applier != null && applier.hasBacklog();
+        return (applier != null && applier.hasBacklog()) || getIntegrity() != Integrity.INTACT;
     }
 
     void onMessage(String senderId, RaftMessage message) {
@@ -287,6 +323,9 @@ public final class ArcReplica {
             // A restart must replay the split before anything else, because the pieces will acknowledge entries.
             raft.persistAfter(raft.getLog().getLastIndex());
             replicas.addPieces(this, applied, pieces, split.leader());
+        }
+        if (command instanceof Command.BeginComparison) {
+            replicas.getEnvironment().onComparisonBegun(applied);
         }
         proposals.onApplied(applied.getAppliedIndex(), entry.term(), outcome);
         if (!isPlainWrite) {

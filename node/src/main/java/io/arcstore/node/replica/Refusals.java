@@ -8,6 +8,7 @@ import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Integrity;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -43,6 +44,13 @@ public final class Refusals {
 
     /** {@code reason} is the text between the node and the arc in the message. */
     public Response.Refusal createWithReason(long arcId, @Nullable Position root, ErrorCode code, String reason) {
+        ArcReplica replica = replicas.find(arcId);
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (code == ErrorCode.UNAVAILABLE
+                && machine != null
+                && machine.getDamage().isSuspended()) {
+            return createDamaged(arcId);
+        }
         String message = "node " + context.nodeId() + " " + reason + " arc " + arcId;
         return code == ErrorCode.OVERLOADED
                 ? createOverloaded(arcId)
@@ -61,6 +69,25 @@ public final class Refusals {
         } else {
             context.calls().call(leaderId, request, RELAY_TIMEOUT_NANOS, responder);
         }
+    }
+
+    public Response.Refusal createDamaged(long arcId) {
+        return create(arcId, null, describeDamage(arcId));
+    }
+
+    /** Refuses a request that needs damaged documents. Unless they are lost, its sender retries, at other owners too. */
+    public Outcome.Refused describeDamage(long arcId) {
+        ArcReplica replica = replicas.find(arcId);
+        return replica != null && replica.getIntegrity() == Integrity.UNREPAIRABLE
+                ? new Outcome.Refused(
+                        ErrorCode.DATA_DAMAGED,
+                        "the request needs a damaged key range of arc " + arcId
+                                + ", of which no intact copy exists; run 'arcstore cluster scrub'",
+                        false)
+                : new Outcome.Refused(
+                        ErrorCode.UNAVAILABLE,
+                        "node " + context.nodeId() + " has not yet repaired a damaged key range of arc " + arcId,
+                        false);
     }
 
     public Response.Refusal createOverloaded(long arcId) {

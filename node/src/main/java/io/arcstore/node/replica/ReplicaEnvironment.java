@@ -1,5 +1,6 @@
 package io.arcstore.node.replica;
 
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.raft.RaftHost;
 
 /** What a replica needs from the other parts of its node. */
@@ -12,4 +13,7 @@ public interface ReplicaEnvironment {
 
     /** Reports a change of the descriptor, the leadership or the open transaction of a replica. */
     void onReplicaChanged(ArcReplica replica);
+
+    /** Reports that {@code machine} has just applied the entry at which the replicas of its arc are compared. */
+    void onComparisonBegun(ArcStateMachine machine);
 }

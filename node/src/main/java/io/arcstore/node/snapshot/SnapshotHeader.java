@@ -1,9 +1,30 @@
 package io.arcstore.node.snapshot;
 
-import io.arcstore.model.Usage;
+import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.RecordedResults;
+import io.arcstore.node.state.Seals;
+import io.arcstore.protocol.wire.Codec;
 
-/** Everything of a snapshot except the documents, and the seals that follow it. {@code recordedResults} comes from {@link RecordedResults#encode}. */
+/** A state machine without its documents, as it is sent. {@code recordedResults} comes from {@link RecordedResults#encode}. */
 @SuppressWarnings("ArrayRecordComponent")
-public record SnapshotHeader(ArcState state, byte[] recordedResults, Usage usage) {}
+public record SnapshotHeader(ArcState state, byte[] recordedResults, Seals seals) {
+    public static byte[] encodeMachine(ArcStateMachine machine) {
+        return Codec.of(SnapshotHeader.class)
+                .encode(new SnapshotHeader(
+                        machine.getState(), machine.getResults().encode(), machine.getSeals()));
+    }
+
+    /** Returns a machine that is neither stored nor attached to a replica. */
+    public static ArcStateMachine decodeMachine(NodeContext context, byte[] encoded) {
+        SnapshotHeader header = Codec.of(SnapshotHeader.class).decode(encoded);
+        ArcStateMachine machine = new ArcStateMachine(
+                context,
+                header.state(),
+                context.store().createKeyspace(header.state().arc()));
+        machine.getResults().load(header.recordedResults(), false);
+        machine.loadSeals(header.seals());
+        return machine;
+    }
+}

@@ -8,8 +8,8 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.DocumentImport;
 import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.node.state.Seals;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.wire.Codec;
 import java.util.ArrayList;
@@ -17,12 +17,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the state of a replica by a snapshot.
  *
  * <ol>
- *   <li>The old state is deleted and a marker is stored. The documents collect in an import, which a crash discards.
+ *   <li>The documents collect in an import, which a crash discards. The old state stays, since the source may fail or be damaged.
+ *   <li>The old state is deleted and a marker is stored. A replica without a state has done that at the first chunk.
  *   <li>A flush makes the marker durable. From here on a restart finds it, and deletes the documents of the arc.
  *   <li>The import is committed. Then one batch stores the new state and deletes the marker.
  *   <li>A second flush makes that durable, and only then does the replica accept entries.
@@ -33,14 +35,16 @@ final class SnapshotInstaller {
     private static final long GROUPING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeContext context;
+    private final ReplicaSet replicas;
     private final DeferredTask groupTask;
     private final List<Installation> completed = new ArrayList<>();
     private final Set<Long> installingArcIds = new HashSet<>();
 
     /** A snapshot whose first chunk has arrived. {@code machine} is not yet stored or attached to {@code replica}. */
-    record Installation(ArcReplica replica, ArcStateMachine machine, DocumentImport documents) {}
+    record Installation(ArcReplica replica, ArcStateMachine machine, DocumentImport documents, boolean keepsOldState) {}
 
-    SnapshotInstaller(NodeContext context) {
+    SnapshotInstaller(NodeContext context, ReplicaSet replicas) {
+        this.replicas = replicas;
         this.context = context;
         this.groupTask = new DeferredTask(context.scheduler(), GROUPING_DELAY_NANOS, this::installCompleted);
     }
@@ -50,21 +54,17 @@ final class SnapshotInstaller {
         return installingArcIds.contains(arcId);
     }
 
-    Installation beginInstallation(ArcReplica replica, SnapshotHeader header, Seals seals) {
-        Arc arc = header.state().arc();
-        replica.beginSnapshot(header.state());
-        context.store()
-                .putMetadata(
-                        MetadataKind.PARTIAL_SNAPSHOT.createKey(arc.id(), 0),
-                        Codec.of(Arc.class).encode(arc));
-        StoreOperation tracking = new StoreOperation.TrackUsage(
-                arc.id(), arc.extent().getLane(), arc.extent().interval(), Usage.ZERO);
-        context.store().add(tracking, 0);
-        ArcStateMachine machine =
-                new ArcStateMachine(context, header.state(), context.store().createKeyspace(arc));
-        machine.getResults().load(header.recordedResults(), false);
-        machine.loadSeals(seals);
-        return new Installation(replica, machine, context.store().startImport(arc));
+    /** Returns null if {@code replica} does not need the snapshot, or cannot take it yet. */
+    @Nullable
+    Installation beginInstallation(ArcReplica replica, ArcStateMachine machine) {
+        if (!canInstall(replica, machine)) {
+            return null;
+        }
+        boolean keepsOldState = replica.findMachine() != null;
+        if (!keepsOldState) {
+            reserveExtent(replica, machine);
+        }
+        return new Installation(replica, machine, context.store().startImport(machine.getArc()), keepsOldState);
     }
 
     void abortInstallation(Installation installation) {
@@ -75,6 +75,13 @@ final class SnapshotInstaller {
 
     /** Takes over a snapshot whose documents are all in its import. */
     void addCompleted(Installation installation) {
+        if (installation.keepsOldState()) {
+            if (!canInstall(installation.replica(), installation.machine())) {
+                abortInstallation(installation);
+                return;
+            }
+            reserveExtent(installation.replica(), installation.machine());
+        }
         installingArcIds.add(installation.replica().getArcId());
         completed.add(installation);
         groupTask.request();
@@ -91,6 +98,22 @@ final class SnapshotInstaller {
                 context.store().flush(() -> lastSteps.forEach(Runnable::run));
             });
         }
+    }
+
+    private boolean canInstall(ArcReplica replica, ArcStateMachine machine) {
+        return replica.needsSnapshot(machine.getState()) && !replicas.isOccupiedByOther(machine.getArc());
+    }
+
+    private void reserveExtent(ArcReplica replica, ArcStateMachine machine) {
+        Arc arc = machine.getArc();
+        replica.beginSnapshot(machine.getState());
+        context.store()
+                .putMetadata(
+                        MetadataKind.PARTIAL_SNAPSHOT.createKey(arc.id(), 0),
+                        Codec.of(Arc.class).encode(arc));
+        StoreOperation tracking = new StoreOperation.TrackUsage(
+                arc.id(), arc.extent().getLane(), arc.extent().interval(), Usage.ZERO);
+        context.store().add(tracking, 0);
     }
 
     private void commitInstallation(Installation installation, List<Runnable> lastSteps) {

@@ -10,9 +10,7 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.snapshot.SnapshotInstaller.Installation;
-import io.arcstore.node.state.Seals;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
-import io.arcstore.protocol.wire.Codec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +76,7 @@ public final class SnapshotReceiver {
         this.readLatency = readLatency;
         this.throttle = new MigrationThrottle(
                 context::getNanos, () -> context.topology().get().getSettings().migrationBytesPerSecond());
-        this.installer = new SnapshotInstaller(context);
+        this.installer = new SnapshotInstaller(context, replicas);
         this.startTask = new DeferredTask(context.scheduler(), 0, this::startQueuedTransfers);
     }
 
@@ -87,6 +85,11 @@ public final class SnapshotReceiver {
             queuedSources.put(replica.getArcId(), sourceId);
             startTask.request();
         }
+    }
+
+    /** Returns whether this node waits for the chunks of a snapshot of the arc. */
+    public boolean isReceiving(long arcId) {
+        return queuedSources.containsKey(arcId) || transfers.containsKey(arcId);
     }
 
     public void onChunk(SnapshotChunk chunk) {
@@ -98,14 +101,8 @@ public final class SnapshotReceiver {
             return;
         }
         if (transfer.installation == null && !transfer.replica.isClosed()) {
-            Codec.Prefix<SnapshotHeader> decoded =
-                    Codec.of(SnapshotHeader.class).decodePrefix(chunk.header());
-            SnapshotHeader header = decoded.value();
-            if (transfer.replica.needsSnapshot(header.state())
-                    && !replicas.isOccupiedByOther(header.state().arc())) {
-                transfer.installation =
-                        installer.beginInstallation(transfer.replica, header, Seals.decode(decoded.suffix()));
-            }
+            transfer.installation = installer.beginInstallation(
+                    transfer.replica, SnapshotHeader.decodeMachine(context, chunk.header()));
         }
         Installation installation = transfer.installation;
         // A source that has restarted, or has seen the first request twice, may be reading another snapshot.

@@ -1,21 +1,22 @@
 package io.arcstore.node.snapshot;
 
 import io.arcstore.model.Extent;
-import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.StoreSnapshot;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Integrity;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
 import io.arcstore.protocol.Scan;
-import io.arcstore.protocol.wire.Codec;
+import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.RaftLog;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,8 +84,7 @@ public final class SnapshotSender {
         ArcReplica replica = replicas.find(request.arcId());
         if (replica != null && request.minIndex() > replica.getRaft().getLog().getCommitIndex()) {
             // A new leader may need the receiver for its first commit, and so cannot reach this index by itself.
-            replica.getRaft().observeCommit(request.minIndex(), request.minTerm());
-            replica.markDirty();
+            replica.observeCommit(request.minIndex(), request.minTerm());
         }
         Destination destination = new Destination(request.arcId(), peerId);
         Transfer transfer = transfers.get(destination);
@@ -115,21 +115,15 @@ public final class SnapshotSender {
         ArcReplica replica = replicas.find(destination.arcId());
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
         if (machine == null
+                || machine.getDamage().getIntegrity() != Integrity.INTACT
                 || transfers.values().stream()
                                 .filter(transfer -> transfer.snapshot != null)
                                 .count()
                         >= MAX_OPEN_TRANSFERS) {
             return null;
         }
-        SnapshotHeader header = new SnapshotHeader(
-                machine.getState(),
-                machine.getResults().encode(),
-                context.store().getUsage(destination.arcId()));
         Transfer transfer = new Transfer(
-                transferId,
-                header.state(),
-                context.store().openSnapshot(),
-                machine.getSeals().appendTo(Codec.of(SnapshotHeader.class).encode(header)));
+                transferId, machine.getState(), context.store().openSnapshot(), SnapshotHeader.encodeMachine(machine));
         transfers.put(destination, transfer);
         return transfer;
     }
@@ -151,15 +145,20 @@ public final class SnapshotSender {
 
     private void sendChunk(String peerId, SnapshotRequest request, Transfer transfer, StoreSnapshot snapshot) {
         Extent extent = transfer.state.arc().extent();
-        Scan whole = new Scan(extent.interval(), false, Integer.MAX_VALUE, Limits.MAX_COORDINATE_SEGMENTS);
+        Scan whole = Scan.ofInterval(extent.interval());
         Position after = request.after();
         List<Scan> scans = List.of(after == null ? whole : whole.continueAfter(after));
         byte[] header = after == null ? transfer.header : new byte[0];
         int chunkBytes = Math.clamp(request.maxBytes(), 1, context.options().snapshotChunkBytes());
         snapshot.read(
-                view -> ScanExecutor.runScans(view, extent.getLane(), scans, chunkBytes)
-                        .getFirst(),
-                content -> {
+                DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, extent.getLane(), scans, chunkBytes)
+                        .getFirst()),
+                scanned -> {
+                    if (scanned.isEmpty()) {
+                        transfer.close();
+                        return;
+                    }
+                    ScanResult content = scanned.get();
                     long byteCount = content.documents().stream()
                             .mapToLong(StoredDocument::getByteCount)
                             .sum();

@@ -5,6 +5,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.DocumentCursor;
 import io.arcstore.node.port.StoreSnapshot;
 import io.arcstore.node.replica.ArcReplica;
@@ -62,16 +63,16 @@ public final class ArcSurveyor {
     private void surveyCollection(Arc arc, List<Position> sample, Position collection, Consumer<Response> responder) {
         Interval children = arc.extent().interval().intersect(Interval.ofDescendants(collection));
         context.store()
-                .<Response>readRoots(
+                .readRoots(
                         arc.extent().getLane(),
                         new long[] {collection.getRootHash()},
-                        view -> {
+                        DamagedDataException.<Response>catchIn(view -> {
                             try (DocumentCursor cursor =
                                     view.openCursor(arc.extent().getLane(), children, true)) {
                                 return new SurveyResponse.WriteSurvey(arc, sample, collection, cursor.advance());
                             }
-                        },
-                        responder);
+                        }),
+                        survey -> responder.accept(survey.orElseGet(this::createDamageRefusal)));
     }
 
     private void surveySize(Arc arc, Consumer<Response> responder) {
@@ -89,12 +90,16 @@ public final class ArcSurveyor {
         continueScan(snapshot, scan, responder);
     }
 
+    private Response createDamageRefusal() {
+        return Response.Refusal.of(ErrorCode.UNAVAILABLE, "the survey met damaged data on node " + context.nodeId());
+    }
+
     private void continueScan(StoreSnapshot snapshot, SizeScan scan, Consumer<Response> responder) {
-        snapshot.read(scan::scanChunk, isComplete -> {
-            if (isComplete) {
+        snapshot.read(DamagedDataException.catchIn(scan::scanChunk), isComplete -> {
+            if (isComplete.orElse(true)) {
                 snapshot.close();
                 isScanning = false;
-                responder.accept(scan.createSurvey());
+                responder.accept(isComplete.isPresent() ? scan.createSurvey() : createDamageRefusal());
             } else {
                 continueScan(snapshot, scan, responder);
             }

@@ -4,6 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Fence;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
 import io.arcstore.model.StoredDocument;
@@ -43,11 +44,12 @@ import org.jspecify.annotations.Nullable;
 public final class ArcStateMachine {
     private final BufferedStore store;
     private final Counters counters;
-    private final Keyspace keyspace;
+    private final ArcDamage damage = new ArcDamage();
     private final RecordedResults results;
 
     private final WriteSample writeSample = new WriteSample();
     private final TransactionRules transactionRules;
+    private Keyspace keyspace;
     private Arc arc;
     private Membership membership;
     private List<Arc> lastSplitPieces;
@@ -100,6 +102,15 @@ public final class ArcStateMachine {
 
     public Keyspace getKeyspace() {
         return keyspace;
+    }
+
+    /** Makes all later reads ignore what the cache holds now. */
+    public void invalidateCache() {
+        keyspace = store.createKeyspace(arc);
+    }
+
+    public ArcDamage getDamage() {
+        return damage;
     }
 
     public RecordedResults getResults() {
@@ -185,6 +196,7 @@ public final class ArcStateMachine {
                     results.trimRequestIds(trim.maxCount(), appliedIndex + 1);
                     yield new Outcome.Completed();
                 }
+                case Command.BeginComparison _ -> new Outcome.Completed();
                 case SetFence setFence -> applyFence(setFence.fence());
                 case SplitArc splitArc -> applySplit(splitArc.split(), entry.term(), workingSet, pieceConsumer);
                 case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);
@@ -266,10 +278,23 @@ public final class ArcStateMachine {
 
     /** Deletes the state and the documents of the arc from the store. The object is not used afterwards. */
     public void delete() {
+        deleteState();
+        deleteDocuments(store, arc);
+    }
+
+    /** Stores {@code successor}, a later state of the arc, instead of this one. It deletes the documents that splits have taken since. */
+    public void replaceWith(ArcStateMachine successor) {
+        deleteState();
+        Interval splitOff = new Interval(
+                successor.arc.extent().interval().end(), arc.extent().interval().end());
+        store.add(new StoreOperation.DeleteInterval(arc.id(), keyspace.lane(), splitOff), 0);
+        successor.register(store.getUsage(arc.id()));
+    }
+
+    private void deleteState() {
         isDeleted = true;
         results.deleteChunks(store, arc.id(), Long.MAX_VALUE);
         store.add(new StoreOperation.DeleteMetadata(MetadataKind.ARC_STATE.createKey(arc.id(), 0)), 0);
-        deleteDocuments(store, arc);
     }
 
     /** Deletes every document in the extent of {@code arc}, those of a partial snapshot included. */
@@ -302,6 +327,7 @@ public final class ArcStateMachine {
                 workingSet.onDelete(effect.getInterval());
             }
             writeSample.add(position);
+            damage.recordEffect(effect);
         }
         counters.add(Counter.APPLIED_WRITES, arc.id() == Arc.CONTROLLER_ID ? 0 : effects.size());
     }

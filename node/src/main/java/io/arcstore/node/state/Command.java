@@ -5,6 +5,7 @@ import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
@@ -70,4 +71,9 @@ public sealed interface Command {
     /** On the home arc: opens a transaction that changes no document, with the piece at {@code position}. */
     @Tag(6397)
     record BeginUnsealing(Position root, Position position) implements Command {}
+
+    /** Changes nothing. Each replica retains a snapshot at this entry, so that their checksums are comparable. */
+    @Tag(1300)
+    @Since(4)
+    record BeginComparison() implements Command {}
 }

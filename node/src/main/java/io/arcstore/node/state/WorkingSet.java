@@ -5,6 +5,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.DocumentCursor;
 import io.arcstore.node.port.StoreView;
 import io.arcstore.node.state.MutationEvaluator.Evaluation;
@@ -109,15 +110,15 @@ public final class WorkingSet {
         return lastPositionQuery == null;
     }
 
-    /** Loads everything on a worker thread. Nothing else may use this object until {@code onLoaded} runs. */
-    public void loadFromStore(BufferedStore store, Keyspace keyspace, Runnable onLoaded) {
+    /** Loads everything on a worker thread. Nothing else may use this object until {@code callback} runs, with false if a document is damaged. */
+    public void loadFromStore(BufferedStore store, Keyspace keyspace, Consumer<Boolean> callback) {
         Stream<Position> positions =
                 lastPositionQuery == null ? documents.keySet().stream() : Stream.of(lastPositionQuery.start());
         store.readRoots(
                 keyspace.lane(),
                 positions.mapToLong(Position::getRootHash).distinct().toArray(),
-                view -> load(view, keyspace.lane()),
-                loaded -> onLoaded.run());
+                DamagedDataException.catchIn(view -> load(view, keyspace.lane())),
+                loaded -> callback.accept(loaded.isPresent()));
     }
 
     /**

@@ -8,6 +8,7 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
 import io.arcstore.node.NodeOptions;
 import io.arcstore.node.core.DeferredTask;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.DocumentImport;
 import io.arcstore.node.port.DocumentStore;
 import io.arcstore.node.port.StoreOperation;
@@ -27,10 +28,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -202,6 +205,14 @@ public final class BufferedStore {
         return store.startImport(arc.id(), arc.extent().getLane());
     }
 
+    public boolean hasDamage() {
+        return store.hasDamage();
+    }
+
+    public void verifyFiles(long bytesPerSecond, IntConsumer callback) {
+        store.verifyFiles(bytesPerSecond, callback);
+    }
+
     public Usage getUsage(long arcId) {
         return store.getUsage(arcId);
     }
@@ -223,21 +234,22 @@ public final class BufferedStore {
         return cache.scan(keyspace, rootHash, scans);
     }
 
-    /** Runs scans inside one root against the store, and caches what they read. */
-    public void scanRoot(Keyspace keyspace, long rootHash, List<Scan> scans, Consumer<List<ScanResult>> callback) {
+    /** Runs scans inside one root against the store, and caches what they read. They yield nothing if they meet damage. */
+    public void scanRoot(
+            Keyspace keyspace, long rootHash, List<Scan> scans, Consumer<Optional<List<ScanResult>>> callback) {
         Consumer<List<KnownInterval>> cacheFiller = cache.startFill(keyspace, rootHash);
         readRoots(
                 keyspace.lane(),
                 new long[] {rootHash},
-                view -> {
+                DamagedDataException.catchIn(view -> {
                     List<KnownInterval> knownIntervals = new ArrayList<>();
                     return new CacheFill(
                             new ScanExecutor(view, keyspace.lane(), MAX_SCAN_BYTES, knownIntervals).run(scans),
                             knownIntervals);
-                },
+                }),
                 fill -> {
-                    cacheFiller.accept(fill.knownIntervals());
-                    callback.accept(fill.results());
+                    cacheFiller.accept(fill.map(CacheFill::knownIntervals).orElse(List.of()));
+                    callback.accept(fill.map(CacheFill::results));
                 });
     }
 

@@ -1,7 +1,6 @@
 package io.arcstore.node.topology;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.Limits;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -10,6 +9,7 @@ import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.ControllerHost;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.core.TopologyCache;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.ArcStateMachine;
@@ -24,6 +24,7 @@ import io.arcstore.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public final class ControllerStore {
     private final ReplicaSet replicas;
     /** The Raft term for which the stored topology is loaded or being loaded. */
     private long raftTerm;
+
+    /** A replica that adopts the state of another one skips entries, so the topology is then loaded again. */
+    private @Nullable ArcStateMachine loadedMachine;
 
     private long loadCount;
     private boolean isLoaded;
@@ -57,36 +61,37 @@ public final class ControllerStore {
     /** See {@link ControllerHost#getControllerTerm}. */
     public long getControllerTerm() {
         ArcReplica replica = findLeadingReplica();
-        return isLoaded && replica != null && replica.getRaft().getTerm() == raftTerm ? loadCount : 0;
+        return isLoaded && replica != null && isLoadCurrent(replica) ? loadCount : 0;
     }
 
     /** Loads the stored topology if this node has become the leader of the controller. */
     public void loadIfLeading() {
         ArcReplica replica = findLeadingReplica();
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
-        if (replica == null
-                || machine == null
-                || !replica.isApplied()
-                || replica.getRaft().getTerm() == raftTerm) {
+        if (replica == null || machine == null || !replica.isApplied() || isLoadCurrent(replica)) {
             return;
         }
         raftTerm = replica.getRaft().getTerm();
+        loadedMachine = machine;
         isLoaded = false;
         long load = ++loadCount;
-        List<Scan> scans = List.of(
-                new Scan(Arc.CONTROLLER_EXTENT.interval(), false, Integer.MAX_VALUE, Limits.MAX_COORDINATE_SEGMENTS));
+        List<Scan> scans = List.of(Scan.ofInterval(Arc.CONTROLLER_EXTENT.interval()));
         context.store()
                 .readSnapshot(
-                        view -> {
+                        DamagedDataException.catchIn(view -> {
                             List<StoredDocument> documents = ScanExecutor.runScans(view, 0, scans, Long.MAX_VALUE)
                                     .getFirst()
                                     .documents();
                             return TopologyCache.decodeTopology(
                                     documents.stream().map(StoredDocument::json).toList());
-                        },
+                        }),
                         whole -> {
-                            context.topology().adopt(whole);
-                            isLoaded |= load == loadCount;
+                            if (whole.isPresent()) {
+                                context.topology().adopt(whole.get());
+                                isLoaded |= load == loadCount;
+                            } else if (load == loadCount) {
+                                loadedMachine = null;
+                            }
                         });
     }
 
@@ -122,6 +127,10 @@ public final class ControllerStore {
                     }
                     onComplete.accept(isCommitted);
                 });
+    }
+
+    private boolean isLoadCurrent(ArcReplica replica) {
+        return replica.getRaft().getTerm() == raftTerm && Objects.equals(replica.findMachine(), loadedMachine);
     }
 
     private @Nullable ArcReplica findLeadingReplica() {

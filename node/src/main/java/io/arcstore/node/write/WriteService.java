@@ -147,6 +147,8 @@ public final class WriteService {
                 awaitAdmission();
             } else if (!write.isRetry() && proposalCount == 0 && isFenced(machine)) {
                 refuse(ErrorCode.DRAINING, machine.createDrainingRefusal().message());
+            } else if (machine.getDamage().preventsApplying(write.mutations())) {
+                onOutcome(refusals.describeDamage(write.arcId()));
             } else if (addsData() && isAnyDiskFull(machine.getArc())) {
                 refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
             } else if (write.id().key() != null && !keyAdmission.canRecordKey(machine.getResults())) {

@@ -64,7 +64,9 @@ final class FakeArc {
                 getLiveVoters(downNodes),
                 List.of(),
                 0,
-                0);
+                0,
+                false,
+                false);
     }
 
     private List<String> getLiveVoters(Set<String> downNodes) {

@@ -111,6 +111,7 @@ record Reply(
             case DRAINING, UNAVAILABLE, STALE_EPOCH, NOT_OWNER, STALE_FLOOR, SPANS_ARCS ->
                 HttpResponseStatus.SERVICE_UNAVAILABLE;
             case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
+            case DATA_DAMAGED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
             case DISK_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
         };
     }

@@ -68,6 +68,14 @@ final class NodeMetrics {
                 createGauge(
                         "leaderless_replicas", "Owned replicas that know no leader.", countLeaderlessReplicas(status)),
                 createGauge(
+                        "damaged_replicas",
+                        "Replicas with unreadable documents.",
+                        replicas.stream().filter(ReplicaStatus::isDamaged).count()),
+                createGauge(
+                        "unrepairable_replicas",
+                        "Replicas with documents of which no intact copy exists.",
+                        replicas.stream().filter(ReplicaStatus::isUnrepairable).count()),
+                createGauge(
                         "documents",
                         "Documents in all replicas of the node.",
                         usages.stream().mapToLong(Usage::documentCount).sum()),

@@ -9,6 +9,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.SurveyRequest;
@@ -57,7 +58,11 @@ public final class ClientAuthorizer {
             case Request.GetTopology _, Request.Probe _ -> current.requireRole(Role.READ);
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
-            case PieceRequest _, SurveyRequest _, ControllerRequest.SubmitReports _, Request.RelayReports _ ->
+            case PieceRequest _,
+                    RepairRequest _,
+                    SurveyRequest _,
+                    ControllerRequest.SubmitReports _,
+                    Request.RelayReports _ ->
                 throw new ArcstoreException(
                         ErrorCode.FORBIDDEN,
                         "only a node may send " + request.getClass().getSimpleName());

@@ -77,6 +77,7 @@ class OpenApiTest {
         "CONDITION_FAILED,412",
         "TOO_LARGE,413",
         "OVERLOADED,429",
+        "DATA_DAMAGED,500",
         "DRAINING,503",
         "UNAVAILABLE,503",
         "OUTCOME_UNKNOWN,504",

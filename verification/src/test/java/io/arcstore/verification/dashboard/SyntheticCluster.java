@@ -157,7 +157,9 @@ final class SyntheticCluster implements InvocationHandler {
                 List.of(),
                 List.of(),
                 ledSamples * (arc.id() * arc.id() % 101),
-                ledSamples * (isGiantPiece(arc) ? 5000 : 8));
+                ledSamples * (isGiantPiece(arc) ? 5000 : 8),
+                false,
+                false);
     }
 
     private static NodeReport createReport(Member member, List<ReplicaStatus> replicas) {

@@ -104,6 +104,7 @@ public final class ResultFields {
                 .addLong("replica_count", StatusSummary.countReplicas(node))
                 .addLong("leader_count", StatusSummary.countLeaders(node))
                 .addLong("recovering_replica_count", StatusSummary.countRecoveringReplicas(node))
+                .addLong("damaged_replica_count", StatusSummary.countDamagedReplicas(node))
                 .addObject("counters", counters -> node.getCounters().forEach(counters::addLong));
     }
 }

@@ -70,6 +70,10 @@ public record StatusSummary(
                 .count();
     }
 
+    public static long countDamagedReplicas(NodeReport node) {
+        return node.getReplicas().stream().filter(ReplicaStatus::isDamaged).count();
+    }
+
     private static List<Long> findArcsAwaitingController(List<Response.NodeStatus> statuses) {
         Map<Long, List<ReplicaStatus>> replicasByArc = statuses.stream()
                 .flatMap(node -> node.replicas().stream())

@@ -55,6 +55,9 @@ final class ConvergenceCheck {
             }
         }
         for (Member member : topology.getCluster().members()) {
+            if (cluster.getNode(member.id()).getProcess().getDisk().getStore().isDamaged()) {
+                return member.id() + " has damage in its store";
+            }
             int surplusCount = getDocuments(member.id()).getDocumentCount() - ownedCounts.getOrDefault(member.id(), 0);
             if (surplusCount != 0) {
                 return member.id() + " stores " + surplusCount + " documents outside its arcs";

@@ -101,9 +101,10 @@ public final class SimulatedDocumentStore implements DocumentStore {
             @Override
             public void commit() {
                 for (StoreOperation.PutDocument put : puts) {
-                    if (getDocuments().findDocument(lane, put.document().position()) != null) {
-                        throw new IllegalStateException(
-                                "the imported position " + put.document().position() + " holds a document");
+                    Position position = put.document().position();
+                    if (getDocuments().findDamagedInterval(lane, Interval.ofDocument(position)) == null
+                            && getDocuments().findDocument(lane, position) != null) {
+                        throw new IllegalStateException("the imported position " + position + " holds a document");
                     }
                 }
                 importIndexes.add(versions.size());
@@ -194,6 +195,12 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     public int getOpenSnapshotCount() {
         return openSnapshotCount;
+    }
+
+    /** A crash can undo an unflushed repair. */
+    boolean mayBeDamaged(int lane, Interval interval) {
+        return versions.subList(durableIndex, versions.size()).stream()
+                .anyMatch(version -> StoreContent.isDamaged(version.documents(), latentDamage, lane, interval));
     }
 
     StoreContent drawSurvivingContent() {

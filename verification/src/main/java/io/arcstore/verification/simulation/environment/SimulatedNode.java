@@ -1,5 +1,6 @@
 package io.arcstore.verification.simulation.environment;
 
+import io.arcstore.model.Interval;
 import io.arcstore.node.Node;
 import io.arcstore.node.NodePorts;
 import java.util.Objects;
@@ -90,6 +91,13 @@ public final class SimulatedNode {
         kill();
         recordEvent("replace disk, log records: " + newImage.logRecords.size());
         image = newImage;
+    }
+
+    /** Returns whether the data directory has latent or marked damage in {@code interval}, or would have after a crash. */
+    public boolean isDamaged(int lane, Interval interval) {
+        return process == null
+                ? image.storeContent.isDamaged(lane, interval)
+                : process.getDisk().getStore().mayBeDamaged(lane, interval);
     }
 
     boolean isPoweredOn() {

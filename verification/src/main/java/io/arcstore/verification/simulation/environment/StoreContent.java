@@ -1,5 +1,6 @@
 package io.arcstore.verification.simulation.environment;
 
+import io.arcstore.model.Interval;
 import io.arcstore.node.port.StoreOperation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,17 @@ final class StoreContent {
         copy.trackedArcs.putAll(trackedArcs);
         copy.documents = documents;
         return copy;
+    }
+
+    boolean isDamaged(int lane, Interval interval) {
+        return isDamaged(documents, latentDamage, lane, interval);
+    }
+
+    static boolean isDamaged(
+            DocumentTable table, List<StoreOperation.MarkDamaged> latent, int lane, Interval interval) {
+        return table.findDamagedInterval(lane, interval) != null
+                || latent.stream()
+                        .anyMatch(mark -> mark.lane() == lane && mark.interval().overlaps(interval));
     }
 
     /** Applies {@code batch}, whose effect on the documents is already known as {@code resultingDocuments}. */

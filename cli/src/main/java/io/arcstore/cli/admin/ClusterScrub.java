@@ -1,0 +1,209 @@
+package io.arcstore.cli.admin;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.NodeReport;
+import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScrubRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One run of {@code cluster scrub}. The nodes verify their files in parallel. Then it repeats rounds of repairs and comparisons,
+ * until the replicas of each arc have been equal once, or the rounds make no more progress.
+ */
+final class ClusterScrub {
+    /** A step takes as long as its data needs. It ends earlier if its node stops answering status requests. */
+    private static final Duration STEP_TIMEOUT = Duration.ofDays(1);
+
+    private static final Duration LIVENESS_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration ROUND_DELAY = Duration.ofMillis(250);
+
+    private final ArcstoreClient client;
+    private final Set<Long> equalArcIds = ConcurrentHashMap.newKeySet();
+    private final Map<Long, String> problemsByArcId = new ConcurrentHashMap<>();
+    private final Map<String, String> problemsByNodeId = new ConcurrentSkipListMap<>();
+    private final AtomicInteger damagedFileCount = new AtomicInteger();
+    private final AtomicInteger mismatchCount = new AtomicInteger();
+
+    /** {@code problems} names each node and each arc that could not be verified, with the cause. */
+    record Report(
+            int comparedArcCount,
+            int damagedFileCount,
+            int mismatchCount,
+            long repairedDocumentCount,
+            Set<Long> emptiedArcIds,
+            Set<Long> unrepairableArcIds,
+            List<String> problems) {
+        boolean isIntact() {
+            return unrepairableArcIds.isEmpty() && problems.isEmpty();
+        }
+    }
+
+    ClusterScrub(ArcstoreClient client) {
+        this.client = client;
+    }
+
+    Report runScrub(boolean acceptsLoss) throws InterruptedException {
+        ClusterStatus initial = client.getStatus();
+        runOnEachNode(initial, this::verifyFiles);
+        Set<Long> emptiedArcIds = new TreeSet<>();
+        long progress = -1;
+        long deadlineNanos = 0;
+        while (true) {
+            runOnEachNode(initial, nodeId -> callStep(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ false)));
+            if (acceptsLoss) {
+                emptiedArcIds.addAll(acceptLossOnOneNode());
+            }
+            ClusterStatus before = client.getStatus();
+            runOnEachNode(before, nodeId -> compareLedArcs(before, nodeId));
+            ClusterStatus status = client.getStatus();
+            long repairedCount = countRepairedDocuments(initial, status);
+            if (repairedCount + equalArcIds.size() + emptiedArcIds.size() > progress) {
+                progress = repairedCount + equalArcIds.size() + emptiedArcIds.size();
+                deadlineNanos = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
+            }
+            Set<Long> unrepairableArcIds = findUnrepairableArcIds(status.nodes());
+            List<String> problems = describePendingArcs(status, acceptsLoss ? Set.of() : unrepairableArcIds);
+            if (problems.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+                return new Report(
+                        equalArcIds.size(),
+                        damagedFileCount.get(),
+                        mismatchCount.get(),
+                        repairedCount,
+                        emptiedArcIds,
+                        unrepairableArcIds,
+                        Stream.concat(problemsByNodeId.values().stream(), problems.stream())
+                                .toList());
+            }
+            Thread.sleep(ROUND_DELAY);
+        }
+    }
+
+    private void verifyFiles(String nodeId) {
+        Response response = callStep(nodeId, new ScrubRequest.VerifyFiles());
+        if (response instanceof Response.Refusal refusal) {
+            problemsByNodeId.put(nodeId, "the files of node " + nodeId + ": " + refusal.message());
+        } else {
+            damagedFileCount.addAndGet(
+                    response.requireType(RepairResponse.FileVerification.class).damagedFileCount());
+        }
+    }
+
+    /** The other owners then repair from that node. Returns the ids of the arcs concerned. */
+    private Set<Long> acceptLossOnOneNode() {
+        for (NodeReport node : client.getStatus().nodes()) {
+            Set<Long> arcIds = findUnrepairableArcIds(List.of(node));
+            if (!arcIds.isEmpty()) {
+                String nodeId = node.member().id();
+                callStep(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+                arcIds.removeAll(findUnrepairableArcIds(selectNode(client.getStatus(), nodeId)));
+                return arcIds;
+            }
+        }
+        return Set.of();
+    }
+
+    private void compareLedArcs(ClusterStatus status, String nodeId) {
+        selectNode(status, nodeId).stream()
+                .flatMap(node -> node.getReplicas().stream())
+                .filter(replica -> nodeId.equals(replica.leader()))
+                .map(replica -> replica.arc().id())
+                .filter(arcId -> !equalArcIds.contains(arcId))
+                .forEach(arcId -> compareReplicas(nodeId, arcId));
+    }
+
+    private void compareReplicas(String leaderId, long arcId) {
+        Response response = callStep(leaderId, new ScrubRequest.CompareReplicas(arcId));
+        if (response instanceof Response.Refusal refusal) {
+            problemsByArcId.put(arcId, refusal.message());
+            return;
+        }
+        RepairResponse.Comparison comparison = response.requireType(RepairResponse.Comparison.class);
+        String problem =
+                "its replicas differ" + (comparison.unresolvedCount() > 0 ? ", and no majority of them agrees" : "");
+        if (comparison.mismatchCount() == 0) {
+            equalArcIds.add(arcId);
+        } else if (!problem.equals(problemsByArcId.put(arcId, problem))) {
+            mismatchCount.addAndGet(comparison.mismatchCount());
+        }
+    }
+
+    private List<String> describePendingArcs(ClusterStatus status, Set<Long> excludedArcIds) {
+        return status.topology().getPlacements().stream()
+                .map(row -> row.arc().id())
+                .filter(arcId -> !equalArcIds.contains(arcId) && !excludedArcIds.contains(arcId))
+                .map(arcId -> "arc " + arcId + ": " + problemsByArcId.getOrDefault(arcId, "it has no leader"))
+                .toList();
+    }
+
+    private Response callStep(String nodeId, ScrubRequest request) {
+        CompletableFuture<Response> step = client.callNodeAsync(nodeId, request, STEP_TIMEOUT);
+        while (true) {
+            step.copy()
+                    .completeOnTimeout(new Response.Done(), LIVENESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
+            if (step.isDone()) {
+                return step.join();
+            }
+            if (client.callNode(nodeId, new Request.GetNodeStatus(), LIVENESS_INTERVAL)
+                    instanceof Response.Refusal refusal) {
+                return refusal;
+            }
+        }
+    }
+
+    private static void runOnEachNode(ClusterStatus status, Consumer<String> task) {
+        status.nodes().stream()
+                .map(node -> CompletableFuture.runAsync(
+                        () -> task.accept(node.member().id()), Thread::startVirtualThread))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private static Set<Long> findUnrepairableArcIds(List<NodeReport> nodes) {
+        return nodes.stream()
+                .flatMap(node -> node.getReplicas().stream())
+                .filter(ReplicaStatus::isUnrepairable)
+                .map(replica -> replica.arc().id())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The counter of a node that has restarted since {@code initial} can be lower. */
+    private static long countRepairedDocuments(ClusterStatus initial, ClusterStatus current) {
+        return current.nodes().stream()
+                .mapToLong(node -> Math.max(
+                        0,
+                        sumRepairedDocuments(List.of(node))
+                                - sumRepairedDocuments(
+                                        selectNode(initial, node.member().id()))))
+                .sum();
+    }
+
+    private static long sumRepairedDocuments(List<NodeReport> nodes) {
+        return nodes.stream()
+                .mapToLong(node -> node.getCounters().getOrDefault("repaired_documents", 0L))
+                .sum();
+    }
+
+    private static List<NodeReport> selectNode(ClusterStatus status, String nodeId) {
+        return status.nodes().stream()
+                .filter(node -> node.member().id().equals(nodeId))
+                .toList();
+    }
+}

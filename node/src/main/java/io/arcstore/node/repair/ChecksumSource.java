@@ -1,0 +1,142 @@
+package io.arcstore.node.repair;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.DamagedDataException;
+import io.arcstore.node.port.DocumentCursor;
+import io.arcstore.node.port.StoreSnapshot;
+import io.arcstore.node.port.StoreView;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.RepairRequest.ComputeChecksum;
+import io.arcstore.protocol.RepairResponse.Checksum;
+import io.arcstore.protocol.Response;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Retains a snapshot of a replica at the entry that begins a comparison, and hashes its intervals on request. */
+final class ChecksumSource {
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final Map<Long, Capture> capturesByArcId = new LinkedHashMap<>();
+
+    private static final class Capture {
+        final ArcState state;
+        final StoreSnapshot snapshot;
+        long lastUseNanos;
+
+        Capture(ArcState state, StoreSnapshot snapshot, long nowNanos) {
+            this.state = state;
+            this.snapshot = snapshot;
+            this.lastUseNanos = nowNanos;
+        }
+    }
+
+    ChecksumSource(NodeContext context, ReplicaSet replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    void captureState(ArcStateMachine machine) {
+        Capture previous = capturesByArcId.put(
+                machine.getArc().id(),
+                new Capture(machine.getState(), context.store().openSnapshot(), context.getNanos()));
+        if (previous != null) {
+            previous.snapshot.close();
+        }
+    }
+
+    void releaseIdleCaptures() {
+        for (Capture capture : List.copyOf(capturesByArcId.values())) {
+            if (context.getNanos() - capture.lastUseNanos > IDLE_TIMEOUT_NANOS) {
+                releaseCapture(capture);
+            }
+        }
+    }
+
+    void onRequest(ComputeChecksum request, Consumer<Response> responder) {
+        ArcReplica replica = replicas.find(request.arcId());
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (replica == null || machine == null) {
+            responder.accept(createRefusal(request));
+            return;
+        }
+        replica.observeCommit(request.index(), request.term());
+        replica.await(
+                () -> machine.getAppliedIndex() >= request.index(),
+                context.getNanos() + CATCH_UP_TIMEOUT_NANOS,
+                () -> answerRequest(request, responder));
+    }
+
+    private void answerRequest(ComputeChecksum request, Consumer<Response> responder) {
+        Capture capture = capturesByArcId.get(request.arcId());
+        if (capture == null || capture.state.appliedIndex() != request.index()) {
+            responder.accept(createRefusal(request));
+            return;
+        }
+        capture.lastUseNanos = context.getNanos();
+        int chunkBytes = context.options().snapshotChunkBytes();
+        capture.snapshot.read(
+                DamagedDataException.catchIn(view -> computeChecksum(view, capture.state, request, chunkBytes)),
+                checksum -> {
+                    if (checksum.isEmpty()
+                            || checksum.get()
+                                    .end()
+                                    .equals(capture.state
+                                            .arc()
+                                            .extent()
+                                            .interval()
+                                            .end())) {
+                        releaseCapture(capture);
+                    }
+                    responder.accept(checksum.isPresent() ? checksum.get() : createRefusal(request));
+                });
+    }
+
+    private static Checksum computeChecksum(StoreView view, ArcState state, ComputeChecksum request, int chunkBytes) {
+        Extent extent = state.arc().extent();
+        Position end =
+                Objects.requireNonNullElse(request.end(), extent.interval().end());
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        long byteCount = 0;
+        try (DocumentCursor cursor = view.openCursor(extent.getLane(), new Interval(request.start(), end), false)) {
+            for (Position position = cursor.advance(); position != null; position = cursor.advance()) {
+                if (request.end() == null && byteCount >= chunkBytes) {
+                    end = position;
+                    break;
+                }
+                StoredDocument document = cursor.getDocument();
+                hash.putByteArray(position.bytes()).putLong(document.version()).putByteArray(document.json());
+                byteCount += document.getByteCount();
+            }
+        }
+        return new Checksum(hash.getAsLong(), state.lastVersion(), byteCount, end);
+    }
+
+    private void releaseCapture(Capture capture) {
+        if (capturesByArcId.remove(capture.state.arc().id(), capture)) {
+            capture.snapshot.close();
+        }
+    }
+
+    private Response createRefusal(ComputeChecksum request) {
+        return Response.Refusal.of(
+                ErrorCode.UNAVAILABLE,
+                "node " + context.nodeId() + " cannot read arc " + request.arcId() + " at index " + request.index());
+    }
+}

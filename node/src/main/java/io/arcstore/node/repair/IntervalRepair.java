@@ -1,0 +1,151 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Member;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.topology.ControllerStore;
+import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.RepairResponse.IntervalContents;
+import io.arcstore.protocol.Request;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One attempt to fill the damaged intervals of a replica. It asks each other owner in turn for what is still damaged, so the
+ * owners may all be damaged, at different positions.
+ *
+ * <p>The replica keeps applying entries meanwhile. It takes only positions that no entry between its own applied index and that
+ * of the source has written, because their content is the same at both indexes. The other positions get their content from
+ * those entries.
+ */
+final class IntervalRepair {
+    static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final NodeContext context;
+    private final ArcReplica replica;
+    private final ArcStateMachine machine;
+    private final Interval extent;
+    private final Queue<String> sourceIds;
+    private final boolean acceptsLoss;
+    private final Runnable onComplete;
+
+    /** The damaged positions that no source has supplied yet. */
+    private final IntervalSet missing;
+
+    private boolean hasEverySourceAnswered = true;
+
+    IntervalRepair(
+            NodeContext context, ArcReplica replica, List<String> sourceIds, boolean acceptsLoss, Runnable onComplete) {
+        this.context = context;
+        this.replica = replica;
+        this.machine = Objects.requireNonNull(replica.findMachine());
+        this.extent = machine.getArc().extent().interval();
+        this.sourceIds = new ArrayDeque<>(new LinkedHashSet<>(sourceIds));
+        this.acceptsLoss = acceptsLoss;
+        this.onComplete = onComplete;
+        this.missing = IntervalSet.copyOf(machine.getDamage().findDamagedParts(extent));
+    }
+
+    void askNextSource() {
+        String sourceId = missing.isEmpty() ? null : sourceIds.poll();
+        if (sourceId == null) {
+            finishAttempt();
+        } else if (context.peers().getState(sourceId).isReachable()) {
+            requestIntervals(sourceId, extent.start());
+        } else {
+            Member member = context.topology().get().findMember(sourceId);
+            hasEverySourceAnswered &= member == null || member.isLeaving();
+            askNextSource();
+        }
+    }
+
+    private void requestIntervals(String sourceId, Position start) {
+        List<Interval> intervals = missing.intersect(new Interval(start, extent.end())).stream()
+                .limit(IntervalSource.MAX_INTERVALS)
+                .toList();
+        if (intervals.isEmpty() || !isCurrent()) {
+            askNextSource();
+            return;
+        }
+        ArcState state = machine.getState();
+        Request request = new RepairRequest.ReadIntervals(
+                replica.getArcId(), state.appliedIndex(), state.appliedTerm(), intervals, /* includesState= */ false);
+        context.calls().call(sourceId, request, CALL_TIMEOUT_NANOS, response -> {
+            if (response instanceof IntervalContents contents) {
+                Position next = Objects.requireNonNullElse(
+                        contents.continuation(), intervals.getLast().end());
+                replica.observeCommit(contents.appliedIndex(), contents.appliedTerm());
+                replica.await(
+                        () -> isCommitted(contents),
+                        context.getNanos() + CALL_TIMEOUT_NANOS,
+                        () -> storeContents(contents, () -> requestIntervals(sourceId, next)));
+            } else {
+                skipSource();
+            }
+        });
+    }
+
+    private void storeContents(IntervalContents contents, Runnable onStored) {
+        if (!isCurrent() || !isCommitted(contents)) {
+            skipSource();
+            return;
+        }
+        contents.intervals().forEach(missing::remove);
+        IntervalSet repaired = selectDamagedParts(contents.intervals());
+        UnappliedWrites.collectIntervals(machine, replica.getRaft().getLog(), contents.appliedIndex())
+                .toList()
+                .forEach(repaired::remove);
+        IntervalWriter.replaceIntervals(context, machine, repaired, contents.documents());
+        context.store().runAfterWrites(onStored);
+    }
+
+    private void skipSource() {
+        hasEverySourceAnswered = false;
+        askNextSource();
+    }
+
+    /** Accepting a loss needs no log entry: no replica can contradict it, and the others then repair from this one. */
+    private void finishAttempt() {
+        IntervalSet lost = selectDamagedParts(missing.toList());
+        if (lost.isEmpty() || !hasEverySourceAnswered || !isCurrent()) {
+            onComplete.run();
+        } else if (acceptsLoss) {
+            // Every node also keeps the topology outside the arc of the controller.
+            List<StoredDocument> documents = replica.getArcId() == Arc.CONTROLLER_ID
+                    ? ControllerStore.createInitialDocuments(context.topology().get())
+                    : List.of();
+            IntervalWriter.replaceIntervals(context, machine, lost, documents);
+            context.store().flush(onComplete);
+        } else {
+            machine.getDamage().markUnrepairable();
+            onComplete.run();
+        }
+    }
+
+    private IntervalSet selectDamagedParts(List<Interval> intervals) {
+        IntervalSet parts = new IntervalSet();
+        intervals.forEach(
+                interval -> machine.getDamage().findDamagedParts(interval).forEach(parts::add));
+        return parts;
+    }
+
+    private boolean isCommitted(IntervalContents contents) {
+        return replica.getRaft().getLog().getCommitIndex() >= contents.appliedIndex();
+    }
+
+    private boolean isCurrent() {
+        return machine.equals(replica.findMachine())
+                && machine.getArc().extent().interval().equals(extent);
+    }
+}

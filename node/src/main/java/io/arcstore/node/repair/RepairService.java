@@ -1,0 +1,85 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.snapshot.SnapshotReceiver;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScrubRequest;
+import java.util.function.Consumer;
+
+/** Dispatches the requests and the periodic work of scrubbing and repair. */
+public final class RepairService {
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final IntervalSource intervalSource;
+    private final ChecksumSource checksumSource;
+    private final DamageRepairer repairer;
+    private final StateTransfer stateTransfer;
+    private final Scrubber scrubber;
+
+    public RepairService(NodeContext context, ReplicaSet replicas, SnapshotReceiver snapshotReceiver) {
+        this.context = context;
+        this.replicas = replicas;
+        this.intervalSource = new IntervalSource(context, replicas, snapshotReceiver);
+        this.checksumSource = new ChecksumSource(context, replicas);
+        this.repairer = new DamageRepairer(context, replicas);
+        this.stateTransfer = new StateTransfer(context, replicas, snapshotReceiver);
+        this.scrubber = new Scrubber(context, replicas);
+    }
+
+    public void runMaintenance() {
+        repairer.runMaintenance();
+        stateTransfer.runMaintenance();
+        scrubber.runMaintenance();
+        checksumSource.releaseIdleCaptures();
+    }
+
+    /** {@code machine} has just applied a {@code BeginComparison}. */
+    public void onComparisonBegun(ArcStateMachine machine) {
+        checksumSource.captureState(machine);
+    }
+
+    public void onPeerRequest(RepairRequest request, Consumer<Response> responder) {
+        switch (request) {
+            case RepairRequest.ReadIntervals read -> intervalSource.onRequest(read, responder);
+            case RepairRequest.ComputeChecksum compute -> checksumSource.onRequest(compute, responder);
+            case RepairRequest.ReportDivergence report -> {
+                markDivergence(report);
+                responder.accept(new Response.Done());
+            }
+        }
+    }
+
+    public void onScrubRequest(ScrubRequest request, Consumer<Response> responder) {
+        long bytesPerSecond = context.topology().get().getSettings().migrationBytesPerSecond();
+        switch (request) {
+            case ScrubRequest.VerifyFiles _ -> scrubber.verifyFiles(bytesPerSecond, responder);
+            case ScrubRequest.CompareReplicas compare ->
+                scrubber.compareReplicas(compare.arcId(), bytesPerSecond, responder);
+            case ScrubRequest.RepairDamage repair ->
+                repairer.requestPass(repair.acceptsLoss(), () -> responder.accept(new Response.Done()));
+        }
+    }
+
+    private void markDivergence(RepairRequest.ReportDivergence report) {
+        ArcReplica replica = replicas.find(report.arcId());
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (machine == null) {
+            return;
+        }
+        Extent extent = machine.getArc().extent();
+        Interval interval = report.interval();
+        if (interval == null) {
+            machine.getDamage().markStateDiverged();
+        } else if (extent.interval().overlaps(interval)) {
+            context.store()
+                    .add(new StoreOperation.MarkDamaged(extent.getLane(), interval.intersect(extent.interval())), 0);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.RepairResponse.Checksum;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares all replicas of an arc, from its leader. A log entry makes each of them retain a snapshot at the same index. The
+ * leader then compares their checksums chunk by chunk, and tells each replica that differs from a majority.
+ */
+final class ReplicaComparison {
+    /** The entry changes no document, so any key other than {@link Entry#ALL_KEYS} keeps reads from waiting for it. */
+    private static final long ENTRY_KEY = 1;
+
+    /** Below the timeout after which the owners release their snapshots. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final NodeContext context;
+    private final ArcState state;
+    private final long bytesPerSecond;
+    private final Consumer<Response> callback;
+    private int mismatchCount;
+    private int unresolvedCount;
+
+    private ReplicaComparison(NodeContext context, ArcState state, long bytesPerSecond, Consumer<Response> callback) {
+        this.context = context;
+        this.state = state;
+        this.bytesPerSecond = bytesPerSecond;
+        this.callback = callback;
+    }
+
+    /** {@code leader} must be able to propose. {@code callback} gets a {@link RepairResponse.Comparison} or a refusal. */
+    static void startComparison(
+            NodeContext context, ArcReplica leader, long bytesPerSecond, Consumer<Response> callback) {
+        leader.propose(ENTRY_KEY, new Command.BeginComparison(), outcome -> {
+            if (outcome instanceof Outcome.Refused refused) {
+                callback.accept(Response.Refusal.of(ErrorCode.UNAVAILABLE, refused.message()));
+                return;
+            }
+            ArcState state = Objects.requireNonNull(leader.findMachine()).getState();
+            new ReplicaComparison(context, state, bytesPerSecond, callback)
+                    .compareChunk(state.arc().extent().interval().start());
+        });
+    }
+
+    private void compareChunk(Position start) {
+        long startNanos = context.getNanos();
+        List<Checksum> checksums = new ArrayList<>();
+        collectChecksums(start, checksums, () -> {
+            Checksum first = checksums.getFirst();
+            resolveMismatch(checksums, Checksum::hash, new Interval(start, first.end()));
+            if (first.end().equals(state.arc().extent().interval().end())) {
+                resolveMismatch(checksums, Checksum::lastVersion, null);
+                context.counters().increment(Counter.COMPARED_ARCS);
+                callback.accept(new RepairResponse.Comparison(mismatchCount, unresolvedCount));
+            } else {
+                long pauseNanos = (long) (1e9 * first.byteCount() / bytesPerSecond) - (context.getNanos() - startNanos);
+                context.scheduler()
+                        .schedule(Math.clamp(pauseNanos, 0, MAX_PAUSE_NANOS), () -> compareChunk(first.end()));
+            }
+        });
+    }
+
+    /** Asks the owners in order. The first one decides where the chunk ends. */
+    private void collectChecksums(Position start, List<Checksum> checksums, Runnable onCollected) {
+        List<String> ownerIds = state.arc().owners();
+        if (checksums.size() == ownerIds.size()) {
+            onCollected.run();
+            return;
+        }
+        Request request = new RepairRequest.ComputeChecksum(
+                state.arc().id(),
+                state.appliedIndex(),
+                state.appliedTerm(),
+                start,
+                checksums.isEmpty() ? null : checksums.getFirst().end());
+        context.calls().call(ownerIds.get(checksums.size()), request, IntervalRepair.CALL_TIMEOUT_NANOS, response -> {
+            if (response instanceof Checksum checksum) {
+                checksums.add(checksum);
+                collectChecksums(start, checksums, onCollected);
+            } else {
+                callback.accept(response);
+            }
+        });
+    }
+
+    private void resolveMismatch(
+            List<Checksum> checksums, ToLongFunction<Checksum> field, @Nullable Interval interval) {
+        List<Long> values = checksums.stream().mapToLong(field).boxed().toList();
+        if (values.stream().allMatch(values.getFirst()::equals)) {
+            return;
+        }
+        mismatchCount++;
+        context.counters().increment(Counter.CHECKSUM_MISMATCHES);
+        List<String> minorityIds = IntStream.range(0, values.size())
+                .filter(index -> 2 * Collections.frequency(values, values.get(index)) <= values.size())
+                .mapToObj(state.arc().owners()::get)
+                .toList();
+        if (minorityIds.size() == values.size()) {
+            unresolvedCount++;
+            return;
+        }
+        Request report = new RepairRequest.ReportDivergence(state.arc().id(), interval);
+        minorityIds.forEach(nodeId -> context.calls().call(nodeId, report, IntervalRepair.CALL_TIMEOUT_NANOS, _ -> {}));
+    }
+}

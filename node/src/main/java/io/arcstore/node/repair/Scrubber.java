@@ -1,0 +1,99 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.Response;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Looks for damage that no read has met: it verifies the files of the node, and compares the replicas of the arcs that it leads. */
+final class Scrubber {
+    private static final long BACKGROUND_BYTES_PER_SECOND = 8 << 20;
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long VERIFICATION_INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
+    private static final long COMPARISON_INTERVAL_MILLIS = TimeUnit.DAYS.toMillis(7);
+
+    /** The pause after a comparison that an owner could not take part in. */
+    private static final long COMPARISON_RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final SequencedSet<Long> dueArcIds = new LinkedHashSet<>();
+    private long nextCheckNanos;
+    private long nextVerificationNanos;
+    private long nextComparisonNanos;
+    private long lastCheckMillis;
+    private boolean isComparing;
+
+    Scrubber(NodeContext context, ReplicaSet replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        this.nextComparisonNanos = context.getNanos();
+        this.nextCheckNanos = nextComparisonNanos + CHECK_INTERVAL_NANOS;
+        this.nextVerificationNanos = nextCheckNanos;
+        this.lastCheckMillis = context.scheduler().getWallClockMillis();
+    }
+
+    void runMaintenance() {
+        long nowNanos = context.getNanos();
+        if (nowNanos - nextVerificationNanos >= 0) {
+            nextVerificationNanos = nowNanos + VERIFICATION_INTERVAL_NANOS;
+            verifyFiles(BACKGROUND_BYTES_PER_SECOND, _ -> {});
+        }
+        if (nowNanos - nextCheckNanos >= 0) {
+            nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+            collectDueArcs();
+        }
+        if (!isComparing && !dueArcIds.isEmpty() && nowNanos - nextComparisonNanos >= 0) {
+            compareDueArc(dueArcIds.removeFirst());
+        }
+    }
+
+    void verifyFiles(long bytesPerSecond, Consumer<Response> callback) {
+        context.store().verifyFiles(bytesPerSecond, damagedFileCount -> {
+            context.counters().increment(Counter.FILE_VERIFICATIONS);
+            callback.accept(new RepairResponse.FileVerification(damagedFileCount));
+        });
+    }
+
+    void compareReplicas(long arcId, long bytesPerSecond, Consumer<Response> callback) {
+        ArcReplica replica = replicas.find(arcId);
+        if (replica == null || !replica.getRaft().canPropose()) {
+            callback.accept(Response.Refusal.of(
+                    ErrorCode.NOT_OWNER, "node " + context.nodeId() + " does not lead arc " + arcId));
+        } else {
+            ReplicaComparison.startComparison(context, replica, bytesPerSecond, callback);
+        }
+    }
+
+    /** Each arc is due at its own time of the week, so the schedule needs no stored state and survives restarts. */
+    private void collectDueArcs() {
+        long nowMillis = context.scheduler().getWallClockMillis();
+        for (ArcReplica replica : replicas.getAll()) {
+            long delayMillis =
+                    Math.floorMod(HashCommon.mix(replica.getArcId()) - lastCheckMillis, COMPARISON_INTERVAL_MILLIS);
+            if (replica.getRaft().isLeader() && delayMillis < nowMillis - lastCheckMillis) {
+                dueArcIds.add(replica.getArcId());
+            }
+        }
+        lastCheckMillis = nowMillis;
+    }
+
+    private void compareDueArc(long arcId) {
+        isComparing = true;
+        compareReplicas(arcId, BACKGROUND_BYTES_PER_SECOND, response -> {
+            isComparing = false;
+            if (response instanceof Response.Refusal refusal && refusal.code() != ErrorCode.NOT_OWNER) {
+                dueArcIds.add(arcId);
+                nextComparisonNanos = context.getNanos() + COMPARISON_RETRY_NANOS;
+            }
+        });
+    }
+}

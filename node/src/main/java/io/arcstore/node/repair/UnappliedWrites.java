@@ -1,0 +1,66 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Transactions;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Request;
+import io.arcstore.raft.RaftLog;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Finds the positions that the unapplied entries of a replica may change. Every other position has the same content before and
+ * after those entries, so two replicas at different applied indexes can exchange it.
+ */
+final class UnappliedWrites {
+    private UnappliedWrites() {}
+
+    /** {@code log} must hold the entries up to {@code lastIndex}. */
+    static IntervalSet collectIntervals(ArcStateMachine machine, RaftLog log, long lastIndex) {
+        IntervalSet written = new IntervalSet();
+        if (lastIndex <= machine.getAppliedIndex()) {
+            return written;
+        }
+        Interval extent = machine.getArc().extent().interval();
+        Consumer<List<Mutation>> collector = mutations -> mutations.stream()
+                .filter(mutation -> mutation.kind() != Mutation.Kind.CHECK)
+                .forEach(mutation -> written.add(mutation.getInterval().intersect(extent)));
+        Transactions open = machine.getTransactions();
+        if (open.coordinated() != null) {
+            open.coordinated().getMutations().forEach(collector);
+        }
+        if (open.prepared() != null) {
+            open.prepared().effects().forEach(collector);
+        }
+        for (long index = machine.getAppliedIndex() + 1; index <= lastIndex; index++) {
+            byte[] command = log.getEntry(index).command();
+            if (command.length > 0) {
+                listWrites(Command.CODEC.decode(command)).forEach(collector);
+            }
+        }
+        return written;
+    }
+
+    /** The decision and the finish of a transaction write only what its beginning and its preparation name. */
+    private static List<List<Mutation>> listWrites(Command command) {
+        return switch (command) {
+            case Command.ApplyWrite apply -> List.of(apply.write().mutations());
+            case Command.BeginTransaction begin ->
+                begin.writes().stream().map(Request.Write::mutations).toList();
+            case Command.PrepareTransaction prepare -> prepare.writes();
+            case Command.DecideTransaction _,
+                    Command.FinishTransaction _,
+                    Command.ForgetTransaction _,
+                    Command.BeginUnsealing _,
+                    Command.SealInterval _,
+                    Command.SetFence _,
+                    Command.SplitArc _,
+                    Command.EvictResults _,
+                    Command.TrimResults _,
+                    Command.BeginComparison _ -> List.of();
+        };
+    }
+}

@@ -1,0 +1,42 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.format.Since;
+import io.arcstore.model.format.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request of one replica of an arc to another, to compare or repair documents. Only nodes may send it. */
+public sealed interface RepairRequest extends Request {
+    /**
+     * Asks for the {@link RepairResponse.IntervalContents} of ascending {@code intervals}, once the receiver knows that the entry
+     * {@code minIndex} of the term {@code minTerm} is committed.
+     *
+     * @param includesState whether the sender will also adopt the state of the receiver's state machine
+     */
+    @Tag(1300)
+    @Since(4)
+    record ReadIntervals(long arcId, long minIndex, long minTerm, List<Interval> intervals, boolean includesState)
+            implements RepairRequest {}
+
+    /**
+     * Asks for the {@link RepairResponse.Checksum} of the documents from {@code start}, as they were when the entry
+     * {@code index} of the term {@code term} was applied.
+     *
+     * @param end null lets the receiver end after a chunk of documents
+     */
+    @Tag(1301)
+    @Since(4)
+    record ComputeChecksum(
+            long arcId,
+            long index,
+            long term,
+            Position start,
+            @Nullable Position end) implements RepairRequest {}
+
+    /** Tells a replica that its documents in {@code interval}, or for null its state, differ from those of a majority. */
+    @Tag(1302)
+    @Since(4)
+    record ReportDivergence(long arcId, @Nullable Interval interval) implements RepairRequest {}
+}

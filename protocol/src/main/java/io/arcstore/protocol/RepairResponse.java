@@ -1,0 +1,47 @@
+package io.arcstore.protocol;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.format.Since;
+import io.arcstore.model.format.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link RepairRequest} or a {@link ScrubRequest}. */
+public sealed interface RepairResponse extends Response {
+    /**
+     * All documents of {@code intervals}, which are the intact parts of the requested ones. Without a state, they are valid at
+     * {@code appliedIndex} or at the requested index, whichever is higher.
+     *
+     * @param state empty unless it was requested; it and the documents are then those of {@code appliedIndex}
+     * @param continuation where the size limit has ended the reply, or null
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    @Tag(1300)
+    @Since(4)
+    record IntervalContents(
+            long appliedIndex,
+            long appliedTerm,
+            boolean isReplicaIntact,
+            byte[] state,
+            List<Interval> intervals,
+            List<StoredDocument> documents,
+            @Nullable Position continuation)
+            implements RepairResponse {}
+
+    /** A hash of the positions, versions and texts of the documents before {@code end}, and the last version of their arc. */
+    @Tag(1301)
+    @Since(4)
+    record Checksum(long hash, long lastVersion, long byteCount, Position end) implements RepairResponse {}
+
+    /** How many files of a node were damaged. */
+    @Tag(1302)
+    @Since(4)
+    record FileVerification(int damagedFileCount) implements RepairResponse {}
+
+    /** How many checksums differed between the owners of an arc, and for how many of those no majority agreed. */
+    @Tag(1303)
+    @Since(4)
+    record Comparison(int mismatchCount, int unresolvedCount) implements RepairResponse {}
+}

@@ -1,0 +1,297 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.routing.Page;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import io.arcstore.verification.simulation.environment.SimulatedDocumentStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to the document stores (P9). */
+class DamageTest extends Scenario {
+    private static final int ORDER_COUNT = 9;
+
+    @BeforeEach
+    void storeOrders() {
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        IntStream.range(0, ORDER_COUNT)
+                .forEach(
+                        index -> client.put(getOrder(index), createValue(index)).awaitValue());
+        checker.awaitIdle();
+    }
+
+    @Test
+    void replicasThatAreAllDamagedAtDifferentPositionsLoseNothing() {
+        damageOrders("n1", 0, 6);
+        damageOrders("n2", 3, 9);
+        damageOrders("n3", 0, 3);
+        damageOrders("n3", 6, 9);
+
+        assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
+        awaitRepair();
+        assertThat(sumCounters("snapshots_installed")).isZero();
+    }
+
+    /** The simulated store leaves the documents from the start of its process under a mark. */
+    @Test
+    void repairDoesNotBringBackADeletedDocument() {
+        getStore("n1").flush(() -> {});
+        cluster.runFor(SECOND);
+        restartNodes(List.of("n1"));
+        client.delete(getOrder(0)).awaitValue();
+        awaitLeader(ARC_ID, "n1");
+        checker.awaitIdle();
+
+        damageOrders("n1", 0, 2);
+        awaitRepair();
+
+        assertThat(awaitValues(readOrders())).isEqualTo(listValues(1, ORDER_COUNT));
+    }
+
+    @Test
+    void damageOnAllOwnersFailsOnlyItsKeyRangeUntilTheLossIsAccepted() {
+        damageOrders("n1", 0, 5);
+        damageOrders("n2", 3, 9);
+        damageOrders("n3", 3, 5);
+
+        assertThat(awaitErrorCode(readOrders())).isEqualTo(ErrorCode.DATA_DAMAGED);
+        restartNodes(OWNERS);
+        cluster.awaitHealthy();
+        cluster.runFor(3 * SECOND);
+        assertThat(awaitErrorCode(client.get(getOrder(3)))).isEqualTo(ErrorCode.DATA_DAMAGED);
+        // The restart has broken the connections of the first client, whose write would have an unknown outcome.
+        assertThat(awaitErrorCode(cluster.createClient().write(createPatches(2, 3, 6))))
+                .isEqualTo(ErrorCode.DATA_DAMAGED);
+        assertThat(client.awaitJson(getOrder(2))).isEqualTo(createValue(2));
+        assertThat(client.awaitJson(getOrder(5))).isEqualTo(createValue(5));
+        client.put(getOrder(4), NEW_VALUE).awaitValue();
+
+        callNode("n2", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+        awaitRepair();
+
+        // The history cannot express a loss, so the lost document is deleted before a client reads it again.
+        assertThat(getStore("n1").getDocuments().findDocument(0, getPosition(3)))
+                .isNull();
+        client.delete(getOrder(3)).awaitValue();
+        assertThat(client.awaitJson(getOrder(4))).isEqualTo(NEW_VALUE);
+    }
+
+    @Test
+    void lossIsNotAcceptedWhileAnOwnerIsUnreachable() {
+        cluster.getNode("n3").kill();
+        damageOrders("n1", 3, 5);
+        damageOrders("n2", 3, 5);
+        assertThat(awaitErrorCode(client.get(getOrder(3)))).isEqualTo(ErrorCode.UNAVAILABLE);
+
+        callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+        cluster.getNode("n3").start();
+        awaitRepair();
+
+        assertThat(client.awaitJson(getOrder(3))).isEqualTo(createValue(3));
+    }
+
+    /** The leader logs a patch of three documents as it is, so every replica reads them. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2"})
+    void replicaThatMeetsDamageDuringApplyAdoptsTheResultOfAnother(String nodeId) {
+        damageOrders(nodeId, 1, 5);
+
+        patchOrders(0, 1, 2).awaitValue();
+        awaitRepair();
+
+        assertThat(getCounter(nodeId, "state_transfers")).isOne();
+        assertThat(sumCounters("snapshots_installed")).isZero();
+    }
+
+    @Test
+    void entryThatSuspendsEveryReplicaIsAppliedAfterTheyHaveRepairedEachOther() {
+        damageOrders("n1", 0, 1);
+        damageOrders("n2", 1, 2);
+        damageOrders("n3", 2, 3);
+
+        patchOrders(0, 1, 2).awaitValue();
+
+        assertThat(client.awaitJson(getOrder(1))).isEqualTo("{\"value\":1,\"patched\":true}");
+        awaitRepair();
+    }
+
+    @Test
+    void entryThatReadsALostDocumentHasNoOutcomeUntilTheLossIsAccepted() {
+        OWNERS.forEach(nodeId -> damageOrders(nodeId, 20, 30));
+
+        Reply<Long> insertion = client.write(IntStream.of(19, 20, 21)
+                .mapToObj(index -> Mutation.put(getOrder(index), NEW_VALUE).withIfAbsent())
+                .toList());
+
+        assertThat(awaitErrorCode(insertion)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(awaitErrorCode(client.put(PROFILE, NEW_VALUE))).isEqualTo(ErrorCode.DATA_DAMAGED);
+        callNode("n3", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+        awaitRepair();
+        assertThat(client.awaitJson(getOrder(20))).isEqualTo(NEW_VALUE);
+    }
+
+    @Test
+    void laggingReplicaKeepsItsDocumentsUntilASnapshotIsComplete() {
+        cluster.getNode("n3").setPaused(true);
+        isolateNodes("n3");
+        client.setPadding(() -> 1 << 16);
+        IntStream.range(ORDER_COUNT, 2 * ORDER_COUNT)
+                .forEach(
+                        index -> client.put(getOrder(index), createValue(index)).awaitValue());
+        cluster.runFor(2 * SECOND);
+        healCluster();
+        MessageHold laterChunks = holdMessages(
+                envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk && chunk.after() != null);
+
+        cluster.getNode("n3").setPaused(false);
+        awaitHeldMessage(laterChunks);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(getStore("n3").getDocuments().getDocumentCount()).isEqualTo(ORDER_COUNT + 1);
+    }
+
+    @Test
+    void comparisonRepairsTheDocumentsAndTheVersionOfAReplicaThatHasDiverged() {
+        getStore("n2").injectDivergence(new StoreOperation.DeleteDocument(ARC_ID, 0, getPosition(1)));
+        patchOrders(0, 1, 2).awaitValue();
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+
+        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(2, 0));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(0, 0));
+    }
+
+    @Test
+    void comparisonChangesNothingWithoutAMajority() {
+        overwriteOrder("n2", 1, "2");
+        overwriteOrder("n3", 1, "3");
+
+        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(1, 1));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(sumCounters("repaired_ranges")).isZero();
+        client.put(getOrder(1), NEW_VALUE).awaitValue();
+    }
+
+    @Test
+    void backgroundScrubRepairsFollowersThatNoReadReaches() {
+        damageOrders("n2", 0, 3);
+        cluster.waitUntil(
+                "the verification of the files finds the damage",
+                () -> !getStore("n2").isDamaged());
+
+        overwriteOrder("n3", 5, "0");
+        getLoop("n1").jumpClock(0, TimeUnit.DAYS.toMillis(7));
+
+        cluster.waitUntil("the comparison finds the divergence", () -> getCounter("n3", "repaired_documents") > 0);
+    }
+
+    @Test
+    void controllerContinuesAfterDamageToItsTopology() {
+        getStore("n6").injectDamage(0, Arc.CONTROLLER_EXTENT.interval());
+
+        splitBefore(PROFILE);
+
+        cluster.waitUntil("n6 is repaired", () -> !getStore("n6").isDamaged());
+        assertThat(getCounter("n6", "repaired_documents")).isPositive();
+    }
+
+    @Test
+    void marksOutsideEveryReplicaAreRemoved() {
+        damageOrders("n4", 0, 3);
+
+        callNode("n4", new ScrubRequest.VerifyFiles());
+
+        cluster.waitUntil("n4 has no mark", () -> !getStore("n4").isDamaged());
+    }
+
+    private void damageOrders(String nodeId, int startIndex, int endIndex) {
+        getStore(nodeId).injectDamage(0, new Interval(getPosition(startIndex), getPosition(endIndex)));
+    }
+
+    private void overwriteOrder(String nodeId, int index, String json) {
+        StoredDocument stored = getStore(nodeId).getDocuments().findDocument(0, getPosition(index));
+        getStore(nodeId)
+                .injectDivergence(new StoreOperation.PutDocument(
+                        ARC_ID, 0, new StoredDocument(stored.position(), stored.version(), json.getBytes(UTF_8))));
+    }
+
+    private void awaitRepair() {
+        OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
+        cluster.waitUntil(
+                "no owner is damaged",
+                () -> OWNERS.stream().noneMatch(nodeId -> getStore(nodeId).isDamaged()));
+        checker.awaitConvergence();
+    }
+
+    private Response compareReplicas() {
+        return callNode(inspector.findLeader(ARC_ID), new ScrubRequest.CompareReplicas(ARC_ID));
+    }
+
+    private Response callNode(String nodeId, Request request) {
+        List<Response> responses = new ArrayList<>();
+        client.getProcess().getRouter().callNode(nodeId, request, 60 * SECOND, responses::add);
+        cluster.waitUntil(nodeId + " answers", () -> !responses.isEmpty());
+        return responses.getFirst().requireType(Response.class);
+    }
+
+    private Reply<Page> readOrders() {
+        return client.read(List.of(SubringQuery.ofDescendants(ORDERS, 1, 100, false)));
+    }
+
+    private Reply<Long> patchOrders(int... indexes) {
+        return client.write(createPatches(indexes));
+    }
+
+    private static List<Mutation> createPatches(int... indexes) {
+        return IntStream.of(indexes)
+                .mapToObj(index -> Mutation.patch(getOrder(index), "{\"patched\":true}"))
+                .toList();
+    }
+
+    private long sumCounters(String name) {
+        return OWNERS.stream().mapToLong(nodeId -> getCounter(nodeId, name)).sum();
+    }
+
+    private SimulatedDocumentStore getStore(String nodeId) {
+        return getDisk(nodeId).getStore();
+    }
+
+    private Position getPosition(int orderIndex) {
+        return inspector.getPosition(getOrder(orderIndex));
+    }
+
+    private static List<String> listValues(int startIndex, int endIndex) {
+        return IntStream.range(startIndex, endIndex)
+                .mapToObj(Scenario::createValue)
+                .toList();
+    }
+
+    private static String getOrder(int index) {
+        return ORDERS + "/" + index;
+    }
+}
