@@ -3,11 +3,14 @@ package io.arcstore.cli.admin;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.server.gateway.json.StatusSummary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +69,7 @@ final class ClusterScrub {
         long progress = -1;
         long deadlineNanos = 0;
         while (true) {
-            runOnEachNode(initial, nodeId -> callStep(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ false)));
+            runOnEachNode(initial, this::repairDamage);
             if (acceptsLoss) {
                 emptiedArcIds.addAll(acceptLossOnOneNode());
             }
@@ -93,6 +96,28 @@ final class ClusterScrub {
             }
             Thread.sleep(ROUND_DELAY);
         }
+    }
+
+    /** Verifies and repairs the files of the reachable nodes, before any of them becomes the only copy of an arc. */
+    void requireReadableFiles() {
+        runOnEachNode(client.getStatus(), nodeId -> {
+            verifyFiles(nodeId);
+            repairDamage(nodeId);
+        });
+        for (NodeReport node : client.getStatus().nodes()) {
+            String nodeId = node.member().id();
+            if (node.isReachable()
+                    && (problemsByNodeId.containsKey(nodeId) || StatusSummary.countDamagedReplicas(node) > 0)) {
+                throw new ArcstoreException(
+                        ErrorCode.UNAVAILABLE,
+                        "node " + nodeId
+                                + " has damaged or unverified files, so the other copies must stay; run 'arcstore cluster scrub'");
+            }
+        }
+    }
+
+    private void repairDamage(String nodeId) {
+        callStep(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ false));
     }
 
     private void verifyFiles(String nodeId) {

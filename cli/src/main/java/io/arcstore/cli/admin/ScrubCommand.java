@@ -47,7 +47,7 @@ public final class ScrubCommand extends AdminCommand {
                         report.repairedDocumentCount()));
         if (!report.emptiedArcIds().isEmpty()) {
             lines.add("The lost key ranges of arcs " + report.emptiedArcIds()
-                    + " are now empty. 'arcstore restore' without --overwrite adds their documents from a backup.");
+                    + " are now empty. Only a backup can bring their documents back.");
         }
         if (!report.unrepairableArcIds().isEmpty()) {
             lines.add(

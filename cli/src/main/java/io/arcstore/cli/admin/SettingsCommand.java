@@ -8,6 +8,7 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,6 +39,10 @@ public final class SettingsCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) {
+        if (Objects.equals(replicationFactor, 1)
+                && ControllerCalls.fetchLatestTopology(client).getSettings().replicationFactor() > 1) {
+            new ClusterScrub(client).requireReadableFiles();
+        }
         var change = new ControllerRequest.ChangeSettings(
                 migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, replicationFactor);
         if (!change.equals(new ControllerRequest.ChangeSettings(null, null, null))) {

@@ -40,6 +40,7 @@ final class AdminWorkload {
     private final RandomSource random;
     private final List<Action> actions = new ArrayList<>();
     private final long maxIntervalNanos;
+    private List<Integer> replicationFactors = List.of(1, 3, 3, 5);
     private int activeLoopCount;
     private boolean isStopped;
 
@@ -68,6 +69,10 @@ final class AdminWorkload {
             activeLoopCount++;
             scheduleAction();
         }
+    }
+
+    void keepRedundancy() {
+        replicationFactors = List.of(3, 3, 5);
     }
 
     /** Starts no further action, and waits for the answers to those in progress. */
@@ -144,8 +149,8 @@ final class AdminWorkload {
                                 : new ControllerRequest.ReplaceNode(
                                         random.drawElement(memberIds), memberIds.getLast()));
             case SET_REPLICATION_FACTOR ->
-                operator.callController(new ControllerRequest.ChangeSettings(
-                        null, null, null, random.drawElement(List.of(1, 3, 3, 5))));
+                operator.callController(
+                        new ControllerRequest.ChangeSettings(null, null, null, random.drawElement(replicationFactors)));
             case SET_WEIGHT ->
                 operator.changeMembers(
                         new ControllerRequest.SetWeight(random.drawElement(memberIds), random.nextInt(1, 4)));

@@ -70,6 +70,10 @@ final class FaultInjector {
         });
     }
 
+    boolean replacesDisks() {
+        return kinds.contains(FaultKind.EMPTY_DISK) || kinds.contains(FaultKind.ROLLED_BACK_DISK);
+    }
+
     /** Ends every fault and starts every node, removed ones included. */
     void healCluster() {
         isStopped = true;

@@ -38,6 +38,7 @@ public final class Simulation {
     private final AdminWorkload admin;
     private final DiskReplacer diskReplacer;
     private final FaultInjector faults;
+    private final DamageInjector damage;
 
     private Simulation(Environment environment, ClusterConfig config, RandomSource random) {
         this.config = config;
@@ -48,6 +49,7 @@ public final class Simulation {
         this.admin = new AdminWorkload(cluster, data);
         this.diskReplacer = new DiskReplacer(cluster, random.fork());
         this.faults = new FaultInjector(cluster, data.getClients(), diskReplacer);
+        this.damage = new DamageInjector(cluster, random.fork());
     }
 
     public static SimulationResult runSeed(long seed) {
@@ -93,13 +95,14 @@ public final class Simulation {
         data.start(
                 hasFaults,
                 config.settings().migrationBytesPerSecond() == ClusterSettings.DEFAULT.migrationBytesPerSecond());
-        admin.start();
         if (hasFaults) {
-            faults.start();
+            startFaults();
         }
+        admin.start();
         cluster.runFor(random.drawLogUniform(4 * SECOND, 25 * SECOND));
 
         faults.healCluster();
+        damage.stop();
         admin.stop();
         cluster.runFor(SECOND);
         data.stop();
@@ -111,6 +114,19 @@ public final class Simulation {
             if (!hasFaults && cluster.getEnvironment().coverage().getCount(outcome) > allowedCount) {
                 throw new AssertionError("a run without faults has the outcome " + outcome);
             }
+        }
+    }
+
+    /** Damage never hits the only current copy, which another fault could leave on any majority of the owners. */
+    private void startFaults() {
+        boolean hasDamage = config.settings().replicationFactor() > 1 && random.drawChance(0.25);
+        boolean hasOnlyDamage = hasDamage && faults.replacesDisks();
+        if (hasDamage) {
+            admin.keepRedundancy();
+            damage.start(/* isLimitedToMinority= */ !hasOnlyDamage);
+        }
+        if (!hasOnlyDamage) {
+            faults.start();
         }
     }
 
@@ -137,6 +153,7 @@ public final class Simulation {
                     .awaitValue();
         }
         checker.checkHistory();
+        damage.checkNoLoss();
         // A process adds its counters to the coverage when it stops.
         cluster.getNodes().forEach(SimulatedNode::cutPower);
     }

@@ -175,7 +175,8 @@ public final class ClusterInspector {
         ArcStateMachine machine = replica.findMachine();
         String state = machine != null
                 ? "applied " + machine.getAppliedIndex() + " revision "
-                        + machine.getArc().revision()
+                        + machine.getArc().revision() + " " + replica.getIntegrity()
+                        + (machine.getDamage().isSuspended() ? " suspended" : "")
                         + (machine.getTransactions().isOpen() ? " " + machine.getTransactions() : "")
                 : "no state";
         return "arc %d %s term %d leader %s log (%d, %d] last term %d commit %d %s %s"

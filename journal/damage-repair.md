@@ -1,0 +1,52 @@
+# Repairing damaged documents
+
+## The problem
+
+In 0.1.0 any checksum failure moved a node's whole store aside, and the node started empty. With 200,000 documents on three nodes and one flipped bit
+in a different block of each, all three did that within 3 s of a backup. 36,840 documents remained, although each had two intact copies.
+
+[table-salvage.md](table-salvage.md) covers how RocksDB gets rid of a bad block. This entry starts where the store has a set of marked intervals.
+
+## Options for the unit of repair
+
+| Option | Why not |
+|---|---|
+| Restart the node, salvage offline | Needs no failure path in any read. But a scrub would restart all three owners at once, which stops undamaged arcs too. Not built. |
+| Replace the arc by a snapshot | Needs one undamaged replica, and copies up to 1 GiB for a 16 KiB block. Not built. |
+| A log entry that carries the range | The leader must have the range, or stop writes while it fetches it. A replica that cannot apply an earlier entry never reaches it. Not built. |
+| **Pull intervals from any owner** | Chosen. |
+
+Every write removes the mark from its keys. That one rule covers three cases that first looked separate: documents that survive inside a damaged block's range,
+writes that arrive during a repair, and a user who overwrites a lost document.
+
+## Equal applied indexes
+
+A range copied from a replica at another index can bring back a delete or show a future write. The first design paused the damaged replica at its index and made the source
+catch up. A dead source would then stall a leader's writes for a whole timeout, and again at each retry.
+
+No pause is needed. Whichever replica is behind holds the entries between the two indexes, and removes the keys that they write (`UnappliedWrites`). The rest is equal at both indexes.
+
+## A replica that cannot apply
+
+A patch of a damaged document suspends the replica. The old document is then gone everywhere, because the peers have applied that patch.
+
+- Asking a peer for the entry's outcome would skip no entry. But results are evicted after 32,768 writes, 3 s on the top seller's arc, and prepares, seals and stripe splits record none. It would have needed a second mechanism.
+- A snapshot discards the log, which is safe only for a replica whose log is behind the snapshot. A suspended one keeps acknowledging entries.
+- Chosen: adopt the peer's state and only the keys that the skipped entries write, in one batch (`StateTransfer`). It works on a leader, so damage causes no election.
+  Beyond 1,024 intervals or 12 MiB, the remainder is marked and repaired afterwards.
+
+## Accepting a loss
+
+A log entry that empties the range would wait behind a suspended entry forever. So one replica empties it locally, after every owner has said that it lacks the range, and the others repair from it.
+The root cache could still hold a lost document and decide a condition differently, so a replica drops its cache when it finds new marks.
+
+## What the simulator found
+
+- The first injector damaged any node at any time beside all other faults, provided that the key was intact elsewhere. 7 of 1,000 seeds ended with an unrepairable or stuck arc; six were examined. Two had lowered the
+  replication factor to 1. In four, the other two owners were suspended or behind the retained log, so the damaged replica was the only current copy. None of those is repairable by this design, and none gave a wrong answer before it stalled.
+  The injector now states the guarantee: one damaged node beside every fault that keeps disks, or all nodes damaged at different keys beside moves and splits.
+  `cluster set --replication-factor 1` now verifies the files first.
+- A suspended replica whose arc had moved away was never deleted, since deletion waited for it to apply its log (3 of 2,000 seeds). Fixed.
+- By reading: a lagging replica deleted its documents at the first chunk of a snapshot, before it could know that the source was readable. It now keeps them until the last chunk.
+
+Left as it is: a replica that adopts a state from after a split drops the documents of the new arcs, and gets them by snapshot. If two of three owners do that in the same 100 ms, the third has the only copy until then.

@@ -1,0 +1,137 @@
+package io.arcstore.verification.simulation;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.port.StoreOperation.MarkDamaged;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.Coverage;
+import io.arcstore.verification.simulation.environment.DocumentTable;
+import io.arcstore.verification.simulation.environment.RandomSource;
+import io.arcstore.verification.simulation.environment.SimulatedDocumentStore;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** Makes intervals unreadable, and starts scrubs. It damages a position only while that is intact on every other node. */
+final class DamageInjector {
+    private static final long SCRUB_TIMEOUT_NANOS = 10 * SECOND;
+
+    private static final Interval WHOLE_LANE = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
+
+    private final SimulatedCluster cluster;
+    private final RandomSource random;
+    private final SimulatedClient client;
+    private final long maxIntervalNanos;
+    private boolean isLimitedToMinority;
+    private boolean isStopped;
+
+    DamageInjector(SimulatedCluster cluster, RandomSource random) {
+        this.cluster = cluster;
+        this.random = random;
+        this.client = cluster.createClient();
+        this.maxIntervalNanos = random.drawLogUniform(50 * MILLISECOND, 2 * SECOND);
+    }
+
+    /** Unless {@code isLimitedToMinority}, all owners of an arc can be damaged at once. */
+    void start(boolean isLimitedToMinority) {
+        this.isLimitedToMinority = isLimitedToMinority;
+        scheduleStep();
+    }
+
+    void checkNoLoss() {
+        Coverage coverage = cluster.getEnvironment().coverage();
+        if (coverage.getCount("read_data_damaged") + coverage.getCount("write_data_damaged") > 0) {
+            throw new AssertionError("a request ended with DATA_DAMAGED, although every position had an intact copy");
+        }
+    }
+
+    private void scheduleStep() {
+        cluster.getEnvironment().events().schedule(random.nextLong(maxIntervalNanos), () -> {
+            if (!isStopped) {
+                runStep(random.drawElement(cluster.getNodes()));
+                scheduleStep();
+            }
+        });
+    }
+
+    /** Stops, and makes every node find the damage that is still latent. All nodes must be running. */
+    void stop() {
+        isStopped = true;
+        cluster.getNodes()
+                .forEach(node -> node.getProcess().getDisk().getStore().verifyFiles(Long.MAX_VALUE, _ -> {}));
+    }
+
+    private void runStep(SimulatedNode node) {
+        List<ArcReplica> replicas = cluster.getInspector().listReplicas(node.getId());
+        Arc arc = replicas.isEmpty() ? null : random.drawElement(replicas).findOccupiedArc();
+        if (arc == null) {
+            return;
+        }
+        if (random.drawChance(0.25)) {
+            Request scrub = random.drawChance(0.3)
+                    ? new ScrubRequest.VerifyFiles()
+                    : new ScrubRequest.CompareReplicas(arc.id());
+            client.getProcess()
+                    .getRouter()
+                    .callNode(node.getId(), scrub, SCRUB_TIMEOUT_NANOS, DamageInjector::checkScrub);
+        } else {
+            injectDamage(node, arc);
+        }
+    }
+
+    private static void checkScrub(Response response) {
+        if (response instanceof RepairResponse.Comparison comparison && comparison.mismatchCount() > 0) {
+            throw new AssertionError("a scrub found replicas that differ: " + comparison);
+        }
+    }
+
+    private void injectDamage(SimulatedNode node, Arc arc) {
+        SimulatedDocumentStore store = node.getProcess().getDisk().getStore();
+        int lane = arc.extent().getLane();
+        Interval interval = drawInterval(store.getDocuments(), arc.extent());
+        if (cluster.getNodes().stream()
+                .noneMatch(other -> !other.equals(node) && preventsDamage(other, arc.extent(), interval))) {
+            cluster.getEnvironment().coverage().increment("fault_damaged_interval");
+            cluster.getEnvironment()
+                    .trace()
+                    .recordEvent("FAULT", node.getId() + " damage " + new MarkDamaged(lane, interval));
+            store.injectDamage(lane, interval);
+        }
+    }
+
+    /** A replica that is suspended cannot supply what was written after its suspension. */
+    private boolean preventsDamage(SimulatedNode other, Extent extent, Interval interval) {
+        return other.isDamaged(extent.getLane(), isLimitedToMinority ? WHOLE_LANE : interval)
+                || cluster.getInspector().listReplicas(other.getId()).stream()
+                        .map(ArcReplica::findMachine)
+                        .anyMatch(machine ->
+                                machine != null && machine.getDamage().isSuspended());
+    }
+
+    /** Its ends are documents or the ends of the arc, so that it can also cover only absent documents. */
+    private Interval drawInterval(DocumentTable documents, Extent extent) {
+        NavigableSet<Position> boundaries = new TreeSet<>(
+                List.of(extent.interval().start(), extent.interval().end()));
+        for (StoredDocument document : documents.getDocuments(extent.getLane(), extent.interval())) {
+            boundaries.add(document.position());
+            boundaries.add(document.position().getSuccessor());
+        }
+        List<Position> sorted = List.copyOf(boundaries);
+        int length = (int) random.drawLogUniform(1, sorted.size());
+        int startIndex = random.nextInt(sorted.size() - length);
+        return new Interval(sorted.get(startIndex), sorted.get(startIndex + length));
+    }
+}
