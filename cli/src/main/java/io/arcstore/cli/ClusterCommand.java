@@ -1,5 +1,6 @@
 package io.arcstore.cli;
 
+import io.arcstore.cli.admin.FinalizeUpgradeCommand;
 import io.arcstore.cli.admin.RecoverCommand;
 import io.arcstore.cli.admin.ScrubCommand;
 import io.arcstore.cli.admin.SettingsCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
             ClusterInitCommand.class,
             WaitCommand.class,
             SettingsCommand.class,
+            FinalizeUpgradeCommand.class,
             ScrubCommand.class,
             RecoverCommand.class
         })

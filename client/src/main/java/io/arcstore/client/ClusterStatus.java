@@ -22,6 +22,13 @@ public record ClusterStatus(Topology topology, List<NodeReport> nodes, Controlle
         return topology.getCluster().isDraining();
     }
 
+    /** Returns whether a reachable node runs a release whose formats await {@code cluster finalize-upgrade}. */
+    public boolean isUpgradePending() {
+        int enabledVersion = topology.getCluster().getVersion().enabled();
+        return getNodeStatuses().stream()
+                .anyMatch(node -> node.release() != null && node.release().formatVersion() > enabledVersion);
+    }
+
     /** Returns the backlog of the reachable nodes. It is at least 1 for each pending move, split and member removal. */
     public long getBacklogRecords() {
         return Backlog.compute(topology, getNodeStatuses()).getTotalRecords();

@@ -16,6 +16,13 @@ public record NodeReport(Member member, Response.@Nullable NodeStatus status) {
         return status != null;
     }
 
+    /** Returns the release that the node runs, such as {@code 0.2.0}, or null if it is unreachable. */
+    public @Nullable String getVersion() {
+        return status == null || status.release() == null
+                ? null
+                : status.release().version();
+    }
+
     public long getEpoch() {
         return status == null ? 0 : status.epoch();
     }

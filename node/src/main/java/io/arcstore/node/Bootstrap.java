@@ -1,8 +1,10 @@
 package io.arcstore.node;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
+import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
@@ -42,6 +44,11 @@ final class Bootstrap {
             responder.accept(Response.Refusal.of(
                     ErrorCode.INVALID_REQUEST,
                     "expected the whole topology of epoch 1, with node " + context.nodeId() + " as a member"));
+        } else if (!whole.cluster().getVersion().equals(ClusterVersion.of(Release.CURRENT))) {
+            responder.accept(Response.Refusal.of(
+                    ErrorCode.INVALID_REQUEST,
+                    "node " + context.nodeId() + " runs release " + Release.CURRENT.version()
+                            + "; create the cluster with that release"));
         } else {
             if (existing == null) {
                 createArcs(whole);

@@ -1,5 +1,6 @@
 package io.arcstore.node;
 
+import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
@@ -37,7 +38,9 @@ final class StatusCollector {
                 topology == null ? 0 : topology.getEpoch(),
                 backlogRecords,
                 context.counters().getValues(),
-                statuses);
+                statuses,
+                Release.CURRENT,
+                context.topology().getDurableRequiredVersion());
     }
 
     /** Counts what is left to delete, and 1 for a replica without a state: only {@link Backlog} knows its size. */

@@ -3,7 +3,9 @@ package io.arcstore.protocol;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
+import io.arcstore.model.Release;
 import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +105,14 @@ public sealed interface ControllerRequest extends Request {
     /** Revokes the token with {@code digest}, if there is one, and answers {@link ControllerResponse.Committed}. */
     @Tag(50979)
     record RevokeToken(String digest) implements ControllerRequest {}
+
+    /**
+     * Enables the formats of {@code release} and answers {@link ControllerResponse.Committed}, or CONDITION_FAILED unless every
+     * member runs it.
+     */
+    @Tag(31207)
+    @Since(4)
+    record FinalizeUpgrade(Release release) implements ControllerRequest {}
 
     /** What a {@link ChangeMembers} does. */
     sealed interface MemberChange {}

@@ -4,7 +4,9 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
+import io.arcstore.model.Release;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +88,11 @@ public sealed interface Response
     @Tag(22705)
     record TopologyResult(TopologyDelta delta) implements Response {}
 
-    /** The current state of one node. {@code clusterId} is null, and {@code epoch} 0, before it belongs to a cluster. */
+    /**
+     * The current state of one node. {@code clusterId} is null, and {@code epoch} 0, before it belongs to a cluster.
+     *
+     * @param durableRequiredVersion the format version below which a release refuses the disk of the node
+     */
     @Tag(33726)
     record NodeStatus(
             String nodeId,
@@ -94,7 +100,9 @@ public sealed interface Response
             long epoch,
             long backlogRecords,
             List<CounterValue> counters,
-            List<ReplicaStatus> replicas)
+            List<ReplicaStatus> replicas,
+            @OptionalField(1) @Nullable Release release,
+            @OptionalField(2) int durableRequiredVersion)
             implements Response {}
 
     /** Success without a result. */

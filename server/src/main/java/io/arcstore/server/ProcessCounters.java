@@ -43,6 +43,8 @@ final class ProcessCounters {
                 status.epoch(),
                 status.backlogRecords(),
                 counters,
-                status.replicas());
+                status.replicas(),
+                status.release(),
+                status.durableRequiredVersion());
     }
 }

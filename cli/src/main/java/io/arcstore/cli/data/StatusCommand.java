@@ -10,6 +10,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.server.gateway.json.ResultFields;
 import io.arcstore.server.gateway.json.StatusSummary;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -35,6 +36,9 @@ public final class StatusCommand extends ClientCommand {
             lines.add("Draining: "
                     + String.join(", ", status.topology().getCluster().drainedNodeIds()));
         }
+        if (status.isUpgradePending()) {
+            lines.add("Upgrading: once every node runs the new release, run 'arcstore cluster finalize-upgrade'");
+        }
         summary.resumeBlockers()
                 .forEach(blocker -> lines.add("Resume is blocked by " + blocker.node() + ": " + blocker.reason()));
         summary.awaitedNodesByArc().values().stream()
@@ -58,7 +62,8 @@ public final class StatusCommand extends ClientCommand {
                 "BYTES",
                 "BACKLOG",
                 "READS",
-                "WRITES");
+                "WRITES",
+                "VERSION");
         for (NodeReport node : status.nodes()) {
             Member member = node.member();
             table.addRow(
@@ -74,7 +79,8 @@ public final class StatusCommand extends ClientCommand {
                     node.getUsage().byteCount(),
                     summary.backlog().getRecords(member.id()),
                     node.getCounters().getOrDefault("reads", 0L),
-                    node.getCounters().getOrDefault("writes", 0L));
+                    node.getCounters().getOrDefault("writes", 0L),
+                    Objects.requireNonNullElse(node.getVersion(), "-"));
         }
         return lines + "\n\n" + table + formatRoots(status.roots(), status.topology());
     }

@@ -15,6 +15,7 @@ final class ControllerSession {
     private static final long FENCE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ControllerHost host;
+    private final StatusRelay statusRelay;
     private final TopologyWriter writer;
     private final ReportTable reports;
     private final DrainProtocol drainProtocol;
@@ -27,6 +28,7 @@ final class ControllerSession {
 
     ControllerSession(ControllerHost host, StatusRelay statusRelay) {
         this.host = host;
+        this.statusRelay = statusRelay;
         writer = new TopologyWriter(host, host.getControllerTerm());
         reports = new ReportTable(host);
         drainProtocol = new DrainProtocol(host, writer, reports, statusRelay);
@@ -63,6 +65,8 @@ final class ControllerSession {
                 commitEdit(draft -> changeMembers(draft, change.change()), responder);
             case ControllerRequest.ChangeSettings change ->
                 commitEdit(draft -> AdminEdits.changeSettings(draft, change), responder);
+            case ControllerRequest.FinalizeUpgrade upgrade ->
+                new UpgradeFinalizer(host, writer, statusRelay, upgrade.release(), responder).start();
             case ControllerRequest.Drain drain -> drainProtocol.drain(drain, responder);
             case ControllerRequest.Resume resume -> drainProtocol.resume(resume.epoch(), responder);
             case ControllerRequest.AwaitFences await -> drainProtocol.awaitFences(await.epoch(), responder);

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -78,7 +77,7 @@ final class DrainProtocol {
             host.getScheduler().schedule(FOLD_POLL_NANOS, () -> resume(requestEpoch, responder));
             return;
         }
-        pollMembers(checked, checked.getEpoch(), statuses -> findBlockers(checked, statuses), blockers -> {
+        statusRelay.pollMembers(checked, checked.getEpoch(), statuses -> findBlockers(checked, statuses), blockers -> {
             if (blockers.isEmpty()) {
                 commitResume(checked, responder);
             } else {
@@ -90,7 +89,8 @@ final class DrainProtocol {
     void checkDrain(long epoch, Consumer<Response> responder) {
         if (!refuseIfBehind(epoch, responder)) {
             Topology topology = host.getTopology();
-            pollMembers(topology, epoch, statuses -> createDrainReport(topology, epoch, statuses), responder);
+            statusRelay.pollMembers(
+                    topology, epoch, statuses -> createDrainReport(topology, epoch, statuses), responder);
         }
     }
 
@@ -148,24 +148,6 @@ final class DrainProtocol {
                     ErrorCode.UNAVAILABLE, "node " + host.getNodeId() + " has not adopted epoch " + epoch));
         }
         return isBehind;
-    }
-
-    /** Collects a fresh status of every member, and runs {@code evaluation} on a worker thread. */
-    private <T> void pollMembers(
-            Topology topology,
-            long expectedEpoch,
-            Function<Collection<Response.NodeStatus>, T> evaluation,
-            Consumer<T> callback) {
-        new StatusPoll(
-                        host,
-                        topology,
-                        expectedEpoch,
-                        statuses -> host.compute(
-                                () -> evaluation.apply(statuses.stream()
-                                        .map(StatusRelay::decodeStatus)
-                                        .toList()),
-                                callback))
-                .start(statusRelay);
     }
 
     private List<Blocker> findBlockers(Topology topology, Collection<Response.NodeStatus> statuses) {

@@ -1,5 +1,6 @@
 package io.arcstore.node.controller;
 
+import io.arcstore.model.Topology;
 import io.arcstore.node.core.DeferredTask;
 import io.arcstore.protocol.EncodedStatus;
 import io.arcstore.protocol.PeerMessage.StatusBatch;
@@ -7,6 +8,7 @@ import io.arcstore.protocol.PeerMessage.StatusQuery;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Codec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Passes status queries down the {@link MemberTree}, and streams the answers back along the same edges. No answer waits
@@ -58,6 +61,19 @@ public final class StatusRelay {
     void queryMembers(long expectedEpoch, Consumer<List<EncodedStatus>> sink) {
         new RelayedPoll(new StatusQuery(host.getRandom().nextLong(), expectedEpoch), sink)
                 .start(host.getTree().listLeaderChildren(host.getNodeId()));
+    }
+
+    /** Collects a fresh status of every member, and runs {@code evaluation} on a worker thread. */
+    <T> void pollMembers(
+            Topology topology,
+            long expectedEpoch,
+            Function<Collection<Response.NodeStatus>, T> evaluation,
+            Consumer<T> callback) {
+        Consumer<List<EncodedStatus>> onComplete = statuses -> host.compute(
+                () -> evaluation.apply(
+                        statuses.stream().map(StatusRelay::decodeStatus).toList()),
+                callback);
+        new StatusPoll(host, topology, expectedEpoch, onComplete).start(this);
     }
 
     static EncodedStatus encodeStatus(Response.NodeStatus status) {

@@ -10,6 +10,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
+import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
@@ -49,6 +50,10 @@ final class FakeCluster implements Scheduler {
     final Set<String> disconnectedNodes = new HashSet<>();
     /** Nodes that answer, but stay on the given epoch. */
     final Map<String, Long> staleEpochs = new TreeMap<>();
+
+    final Map<String, Release> releases = new HashMap<>();
+    /** Nodes whose disks do not have the cluster version yet. */
+    final Set<String> unsyncedNodes = new HashSet<>();
 
     final Map<Long, FakeArc> arcs = new TreeMap<>();
     final List<Topology> history = new ArrayList<>();
@@ -233,7 +238,11 @@ final class FakeCluster implements Scheduler {
                 List.of(),
                 arcsByOwner.getOrDefault(nodeId, List.of()).stream()
                         .map(arc -> arc.getStatus(downNodes))
-                        .toList());
+                        .toList(),
+                releases.getOrDefault(nodeId, Release.CURRENT),
+                unsyncedNodes.contains(nodeId)
+                        ? 0
+                        : getTopology().getCluster().getVersion().required());
     }
 
     private Host getHost(String nodeId) {

@@ -18,6 +18,7 @@ import io.arcstore.model.Move;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
+import io.arcstore.model.Release;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Topology;
@@ -175,7 +176,8 @@ final class SyntheticCluster implements InvocationHandler {
                 member,
                 member.id().equals(UNREACHABLE_NODE)
                         ? null
-                        : new Response.NodeStatus(member.id(), "test", epoch, 0, counters, replicas));
+                        : new Response.NodeStatus(
+                                member.id(), "test", epoch, 0, counters, replicas, Release.CURRENT, 0));
     }
 
     private static boolean isGiantPiece(Arc arc) {

@@ -55,6 +55,7 @@ public final class ResultFields {
         StatusSummary summary = StatusSummary.compute(status);
         writer.addLong("epoch", status.getEpoch())
                 .addBoolean("is_draining", status.isDraining())
+                .addBoolean("is_upgrade_pending", status.isUpgradePending())
                 .addLong("backlog_records", summary.backlog().getTotalRecords())
                 .addStrings("drained_nodes", status.topology().getCluster().drainedNodeIds())
                 .addObjects("nodes", status.nodes(), node -> addNode(writer, node, summary.backlog()))
@@ -95,6 +96,7 @@ public final class ResultFields {
                 .addString("address", member.address())
                 .addString("zone", member.zone())
                 .addDouble("weight", member.weight())
+                .addString("version", node.getVersion())
                 .addBoolean("is_reachable", node.isReachable())
                 .addBoolean("is_leaving", member.isLeaving())
                 .addLong("epoch", node.getEpoch())
