@@ -34,7 +34,7 @@ public final class ClusterStartCommand extends LocalClusterCommand {
             names = "--memory",
             paramLabel = "SIZE",
             converter = MemorySize.class,
-            description = "The memory of each node from now on. Default: a share of half the machine, 256m to 4g.")
+            description = "The memory of each node from now on. Default: a share of half the machine, 512m to 4g.")
     private @Nullable String memory;
 
     @Option(names = "--tls", description = "Make the nodes of a new cluster use TLS, as they do on separate machines.")

@@ -87,7 +87,7 @@ public final class NodeRunCommand implements Callable<Integer> {
             names = "--memory",
             paramLabel = "SIZE",
             converter = MemorySize.class,
-            description = "Heap and native memory together, such as 8g. Default: half of the machine.")
+            description = "All memory of the process, such as 8g; at least 512m. Default: half of the machine.")
     @SuppressWarnings("UnusedVariable")
     private @Nullable String memory;
 
@@ -142,7 +142,7 @@ public final class NodeRunCommand implements Callable<Integer> {
                 dataDirectory,
                 seeds,
                 credentials,
-                Runtime.getRuntime().maxMemory());
+                MemorySize.requireHeapBytes());
     }
 
     private String readRootToken() throws IOException {

@@ -184,7 +184,7 @@ class LocalClusterIT {
     void invalidArgumentsAreRefusedWithTheCause() {
         cluster.run("cluster", "start", "--nodez=3").requireFailure(2, "Unknown option", "--nodes");
         cluster.run("cluster", "start", "--nodes=0").requireFailure(2, "--nodes is 0");
-        cluster.run("cluster", "start", "--memory=1m").requireFailure(2, "at least 256m");
+        cluster.run("cluster", "start", "--memory=1m").requireFailure(2, "at least 512m");
         cluster.run("cluster", "start-node", "n99").requireFailure(1, "unknown node n99");
     }
 
