@@ -23,6 +23,8 @@ public record MemoryBudget(
     /** What the JVM's code, metadata and stacks need beyond their proportional share. It is taken from the store. */
     private static final long FIXED_NATIVE_BYTES = 96 << 20;
 
+    private static final int CONNECTION_BYTES = 32 << 10;
+    private static final int MAX_CONNECTION_COUNT = 16_384;
     private static final long MIN_CACHE_BYTES = 24 << 20;
     private static final long MIN_STORE_BYTES = 32 << 20;
 
@@ -80,6 +82,11 @@ public record MemoryBudget(
 
     /** Returns the limit of each of: unsent responses, unsent peer frames and partly received peer frames. */
     public long getFrameBytes() {
-        return bufferBytes;
+        return 2 * bufferBytes;
+    }
+
+    /** Returns the limit of open connections, whose buffers and TLS state are outside the heap. */
+    public int getConnectionCount() {
+        return (int) Math.min(MAX_CONNECTION_COUNT, 4 * bufferBytes / CONNECTION_BYTES);
     }
 }

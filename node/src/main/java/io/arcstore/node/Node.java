@@ -14,6 +14,7 @@ import io.arcstore.node.core.PeerCalls;
 import io.arcstore.node.core.PeerMonitor;
 import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.crossarc.CrossArcService;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadService;
@@ -163,6 +164,11 @@ public final class Node implements NodeEndpoint {
 
     @Override
     public void onRequest(Request request, Consumer<Response> responder) {
+        onRequest(request, ReplyChannel.UNBUFFERED, responder);
+    }
+
+    /** Handles a request whose response the host buffers in {@code channel}. */
+    public void onRequest(Request request, ReplyChannel channel, Consumer<Response> responder) {
         if (isActivity(request)) {
             activity.recordActivity();
         }
@@ -176,10 +182,10 @@ public final class Node implements NodeEndpoint {
             when !isRunning ->
                 responder.accept(Response.Refusal.of(
                         ErrorCode.NOT_OWNER, "node " + context.nodeId() + " belongs to no cluster yet"));
-            case Request.Read read -> onRead(read, null, responder);
-            case Request.TentativeRead tentative -> onRead(tentative.read(), tentative.witnessId(), responder);
+            case Request.Read read -> onRead(read, null, channel, responder);
+            case Request.TentativeRead tentative -> onRead(tentative.read(), tentative.witnessId(), channel, responder);
             case Request.Probe probe -> responder.accept(Witness.answerClientProbe(context, replicas, probe));
-            case BackupRequest backup -> crossArc.onBackupRequest(backup, responder);
+            case BackupRequest backup -> crossArc.onBackupRequest(backup, channel, responder);
             case Request.Write write -> writes.onWrite(write, responder);
             case Request.GetTopology get ->
                 responder.accept(
@@ -278,16 +284,18 @@ public final class Node implements NodeEndpoint {
                 || request instanceof Request.RelayReports);
     }
 
-    private void onRead(Request.Read read, @Nullable String clientWitnessId, Consumer<Response> responder) {
-        reads.onRead(read, clientWitnessId, read.root() == null ? responder : readLatency.observeRead(responder));
+    private void onRead(
+            Request.Read read, @Nullable String clientWitnessId, ReplyChannel channel, Consumer<Response> responder) {
+        reads.onRead(
+                read, clientWitnessId, channel, read.root() == null ? responder : readLatency.observeRead(responder));
     }
 
-    private void onPeerRequest(Request request, Consumer<Response> responder) {
+    private void onPeerRequest(Request request, ReplyChannel channel, Consumer<Response> responder) {
         if (request instanceof PieceRequest pieceRequest) {
             activity.recordActivity();
-            crossArc.onPieceRequest(pieceRequest, responder);
+            crossArc.onPieceRequest(pieceRequest, channel, responder);
         } else {
-            onRequest(request, responder);
+            onRequest(request, channel, responder);
         }
     }
 

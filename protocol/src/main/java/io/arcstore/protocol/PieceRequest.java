@@ -3,6 +3,7 @@ package io.arcstore.protocol;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 
@@ -20,14 +21,30 @@ public sealed interface PieceRequest extends Request {
      * count once a later read without scans has returned the same version.
      *
      * @param holdNanos how long a leader then commits nothing on behalf of {@code holdId}; 0 releases that hold
+     * @param stopBytes with {@code maxBytes}, the {@link ScanLimit}
      */
     @Tag(56035)
-    record ReadPiece(long arcId, Extent extent, Position root, List<Scan> scans, long holdId, long holdNanos)
+    record ReadPiece(
+            long arcId,
+            Extent extent,
+            Position root,
+            List<Scan> scans,
+            long holdId,
+            long holdNanos,
+            @OptionalField(1) long stopBytes,
+            @OptionalField(2) long maxBytes)
             implements PieceRequest {}
 
     /** A linearizable read of one piece, without a hold. It is answered with a {@link Response.PieceResult}. */
     @Tag(36571)
-    record ReadSinglePiece(long arcId, Extent extent, Position root, List<Scan> scans) implements PieceRequest {}
+    record ReadSinglePiece(
+            long arcId,
+            Extent extent,
+            Position root,
+            List<Scan> scans,
+            @OptionalField(1) long stopBytes,
+            @OptionalField(2) long maxBytes)
+            implements PieceRequest {}
 
     /** The first phase of a transaction, answered with a {@link Response.VoteResult}. */
     @Tag(32328)

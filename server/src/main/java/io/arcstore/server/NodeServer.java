@@ -5,6 +5,7 @@ import io.arcstore.node.MemoryBudget;
 import io.arcstore.node.Node;
 import io.arcstore.node.NodeOptions;
 import io.arcstore.node.NodePorts;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.server.net.NodeConfiguration;
@@ -101,7 +102,7 @@ final class NodeServer implements AutoCloseable {
         return Objects.requireNonNull(node);
     }
 
-    private void handleRequest(Request request, Consumer<Response> responder) {
+    private void handleRequest(Request request, ReplyChannel channel, Consumer<Response> responder) {
         if (request instanceof Request.GetNodeStatus) {
             getNode().onRequest(request, response -> responder.accept(ProcessCounters.appendTo(response)));
         } else if (request instanceof Request.DescribeNode) {
@@ -110,7 +111,7 @@ final class NodeServer implements AutoCloseable {
             responder.accept(new Response.NodeDescription(
                     configuration.member(), topology == null ? null : topology.getClusterId()));
         } else {
-            getNode().onRequest(request, responder);
+            getNode().onRequest(request, channel, responder);
         }
     }
 }

@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Calls the gateway of a local cluster with its token. */
-final class GatewayClient implements AutoCloseable {
+public final class GatewayClient implements AutoCloseable {
     private final HttpClient http = HttpClient.newBuilder()
             .proxy(HttpClient.Builder.NO_PROXY)
             .version(HttpClient.Version.HTTP_1_1)
@@ -21,7 +21,7 @@ final class GatewayClient implements AutoCloseable {
     private final String url;
     private final String token;
 
-    GatewayClient(ClusterFile cluster) {
+    public GatewayClient(ClusterFile cluster) {
         this(cluster.gateway(), cluster.token());
     }
 
@@ -35,7 +35,7 @@ final class GatewayClient implements AutoCloseable {
     }
 
     /** {@code headers} alternates names and values. */
-    HttpResponse<String> sendRequest(String method, String path, String body, String... headers) {
+    public HttpResponse<String> sendRequest(String method, String path, String body, String... headers) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .header("Authorization", "Bearer " + token);

@@ -2,6 +2,9 @@ package io.arcstore.node.core;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.NodePorts;
+import io.arcstore.node.port.ReplyChannel;
+import io.arcstore.node.port.RequestHandler;
+import io.arcstore.node.port.Transport;
 import io.arcstore.protocol.PeerMessage.Call;
 import io.arcstore.protocol.PeerMessage.CallReply;
 import io.arcstore.protocol.Request;
@@ -10,7 +13,6 @@ import io.arcstore.protocol.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Requests between nodes. A call is answered exactly once: with OUTCOME_UNKNOWN after a timeout or a reset. */
@@ -18,14 +20,16 @@ public final class PeerCalls {
     private final String nodeId;
     private final Scheduler scheduler;
     private final Outbox outbox;
-    private final BiConsumer<Request, Consumer<Response>> handler;
+    private final Transport transport;
+    private final RequestHandler handler;
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
     /** Starts at a random value, so that a reply to an earlier incarnation matches no call. */
     private long nextCallId;
 
     private record PendingCall(String peerId, Consumer<Response> callback) {}
 
-    public PeerCalls(String nodeId, NodePorts ports, Outbox outbox, BiConsumer<Request, Consumer<Response>> handler) {
+    public PeerCalls(String nodeId, NodePorts ports, Outbox outbox, RequestHandler handler) {
+        this.transport = ports.transport();
         this.nodeId = nodeId;
         this.scheduler = ports.scheduler();
         this.outbox = outbox;
@@ -39,15 +43,18 @@ public final class PeerCalls {
         pendingCalls.put(callId, new PendingCall(peerId, callback));
         scheduler.schedule(timeoutNanos, () -> failCall(callId, "did not answer in time"));
         if (peerId.equals(nodeId)) {
-            scheduler.defer(() ->
-                    handler.accept(request, response -> scheduler.defer(() -> complete(callId, response))));
+            scheduler.defer(() -> handler.handleRequest(
+                    request, ReplyChannel.UNBUFFERED, response -> scheduler.defer(() -> complete(callId, response))));
         } else {
             outbox.sendLarge(peerId, new Call(callId, request));
         }
     }
 
     public void onCall(String peerId, Call call) {
-        handler.accept(call.request(), response -> outbox.sendLarge(peerId, new CallReply(call.callId(), response)));
+        handler.handleRequest(
+                call.request(),
+                transport.getReplyChannel(peerId),
+                response -> outbox.sendLarge(peerId, new CallReply(call.callId(), response)));
     }
 
     public void onReply(CallReply reply) {

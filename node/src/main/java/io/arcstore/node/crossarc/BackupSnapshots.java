@@ -5,8 +5,11 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.DamagedDataException;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.StoreSnapshot;
 import io.arcstore.node.read.ArcScanner;
+import io.arcstore.node.read.BoundedScan;
+import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.Refusals;
 import io.arcstore.node.replica.ReplicaSet;
@@ -18,12 +21,14 @@ import io.arcstore.protocol.BackupRequest.ReadCapturedArc;
 import io.arcstore.protocol.PieceRequest.ReadPiece;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.Entry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -33,9 +38,9 @@ import java.util.function.Consumer;
  */
 final class BackupSnapshots {
     private static final int MAX_SNAPSHOTS = 1024;
-    private static final int MAX_READS = 32;
+
     /** Encoding a reply delays the other requests of the event loop. */
-    private static final long MAX_REPLY_BYTES = 512 << 10;
+    private static final ScanLimit REPLY_LIMIT = ScanLimit.stopAfter(512 << 10);
 
     private static final long IDLE_TIMEOUT_NANOS =
             TimeUnit.SECONDS.toNanos(BackupRequest.SNAPSHOT_IDLE_TIMEOUT_SECONDS);
@@ -44,8 +49,8 @@ final class BackupSnapshots {
     private final ReplicaSet replicas;
     private final Refusals refusals;
     private final PieceReader pieceReader;
+    private final ReadMemory memory;
     private final Map<Key, Retained> snapshots = new HashMap<>();
-    private int readCount;
 
     /** It includes the version, so that a repeated capture cannot replace the state that a client is reading. */
     private record Key(long arcId, long snapshotId, long lastVersion) {}
@@ -62,17 +67,18 @@ final class BackupSnapshots {
         }
     }
 
-    BackupSnapshots(NodeContext context, ReplicaSet replicas, PieceReader pieceReader) {
+    BackupSnapshots(NodeContext context, ReplicaSet replicas, PieceReader pieceReader, ReadMemory memory) {
+        this.memory = memory;
         this.context = context;
         this.replicas = replicas;
         this.refusals = new Refusals(context, replicas);
         this.pieceReader = pieceReader;
     }
 
-    void onRequest(BackupRequest request, Consumer<Response> responder) {
+    void onRequest(BackupRequest request, ReplyChannel channel, Consumer<Response> responder) {
         switch (request) {
             case CaptureArc capture -> captureArc(capture, responder);
-            case ReadCapturedArc read -> readSnapshot(read, responder);
+            case ReadCapturedArc read -> readSnapshot(read, channel, responder);
         }
     }
 
@@ -91,9 +97,9 @@ final class BackupSnapshots {
         } else if (capture.isRetained() && snapshots.size() >= MAX_SNAPSHOTS) {
             responder.accept(refusals.createOverloaded(arcId));
         } else {
-            ReadPiece read =
-                    new ReadPiece(arcId, capture.extent(), start, List.of(), capture.snapshotId(), capture.holdNanos());
-            pieceReader.onRead(read, Entry.ALL_KEYS, response -> {
+            ReadPiece read = new ReadPiece(
+                    arcId, capture.extent(), start, List.of(), capture.snapshotId(), capture.holdNanos(), 0, 0);
+            pieceReader.onRead(read, Entry.ALL_KEYS, ReplyChannel.UNBUFFERED, response -> {
                 if (capture.isRetained() && response instanceof Response.PieceResult result) {
                     retainSnapshot(new Key(arcId, capture.snapshotId(), result.lastVersion()), replica);
                 }
@@ -115,39 +121,85 @@ final class BackupSnapshots {
         }
     }
 
-    private void readSnapshot(ReadCapturedArc read, Consumer<Response> responder) {
+    private void readSnapshot(ReadCapturedArc read, ReplyChannel channel, Consumer<Response> responder) {
         Key key = new Key(read.arcId(), read.snapshotId(), read.lastVersion());
         Retained retained = snapshots.get(key);
         if (retained == null) {
-            responder.accept(Response.Refusal.of(
-                    ErrorCode.NOT_FOUND,
-                    "node " + context.nodeId() + " no longer retains the snapshot of arc " + read.arcId()));
-            return;
+            responder.accept(createNotRetained(key));
+        } else {
+            retained.lastUseNanos = context.getNanos();
+            new PendingRead(key, retained, channel, responder).start(read.scan());
         }
-        retained.lastUseNanos = context.getNanos();
-        if (readCount >= MAX_READS) {
-            responder.accept(refusals.createOverloaded(read.arcId()));
-            return;
+    }
+
+    private Response createNotRetained(Key key) {
+        return Response.Refusal.of(
+                ErrorCode.NOT_FOUND,
+                "node " + context.nodeId() + " no longer retains the snapshot of arc " + key.arcId());
+    }
+
+    private final class PendingRead implements BoundedScan.Caller {
+        private final Key key;
+        private final Retained retained;
+        private final ReplyChannel channel;
+        private final Consumer<Response> responder;
+
+        PendingRead(Key key, Retained retained, ReplyChannel channel, Consumer<Response> responder) {
+            this.key = key;
+            this.retained = retained;
+            this.channel = channel;
+            this.responder = responder;
         }
-        readCount++;
-        List<Scan> scans = ArcScanner.clipScans(List.of(read.scan()), retained.arc);
-        int lane = retained.arc.extent().getLane();
-        retained.snapshot.read(
-                DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, lane, scans, MAX_REPLY_BYTES)),
-                scanned -> {
-                    readCount--;
-                    if (scanned.isEmpty()) {
-                        releaseSnapshot(key, retained);
-                        responder.accept(refusals.createDamaged(read.arcId()));
-                        return;
-                    }
-                    List<ScanResult> results = scanned.get();
-                    if (read.scan().limit() > 0 && !results.getFirst().hasMore()) {
-                        releaseSnapshot(key, retained);
-                    }
-                    responder.accept(
-                            new Response.PieceResult(read.lastVersion(), List.of(context.nodeId()), results, null));
-                });
+
+        void start(Scan scan) {
+            List<Scan> scans = ArcScanner.clipScans(List.of(scan), retained.arc);
+            int lane = retained.arc.extent().getLane();
+            BoundedScan.StoreRead storeRead = (limit, callback) -> {
+                if (isRetained()) {
+                    retained.snapshot.read(
+                            DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, lane, scans, limit)),
+                            callback);
+                } else {
+                    callback.accept(Optional.empty());
+                }
+            };
+            new BoundedScan(memory, scans, REPLY_LIMIT, storeRead, this, results -> sendResults(scan, results))
+                    .start(memory.getMediumBytes());
+        }
+
+        @Override
+        public ReplyChannel getChannel() {
+            return channel;
+        }
+
+        @Override
+        public void onRefused(ErrorCode code, String reason) {
+            responder.accept(refusals.createOverloaded(key.arcId()));
+        }
+
+        /** A refusal would make the client copy the whole snapshot again. */
+        @Override
+        public boolean isContinuation() {
+            return true;
+        }
+
+        @Override
+        public void onUnreadable() {
+            Response refusal = isRetained() ? refusals.createDamaged(key.arcId()) : createNotRetained(key);
+            releaseSnapshot(key, retained);
+            responder.accept(refusal);
+        }
+
+        private void sendResults(Scan scan, List<ScanResult> results) {
+            if (scan.limit() > 0 && !results.getFirst().hasMore()) {
+                releaseSnapshot(key, retained);
+            }
+            responder.accept(new Response.PieceResult(key.lastVersion(), List.of(context.nodeId()), results, null));
+        }
+
+        private boolean isRetained() {
+            return retained.equals(snapshots.get(key));
+        }
     }
 
     private void releaseWhenIdle(Key key, Retained retained) {

@@ -4,6 +4,7 @@ import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ReplicaSet;
@@ -32,16 +33,16 @@ public final class CrossArcService {
     public CrossArcService(NodeContext context, ReplicaSet replicas, ReadConfirmer confirmer, ArcScanner scanner) {
         router = new PieceRouter(context);
         pieceReader = new PieceReader(context, replicas, confirmer, scanner);
-        backupSnapshots = new BackupSnapshots(context, replicas, pieceReader);
+        backupSnapshots = new BackupSnapshots(context, replicas, pieceReader, scanner.getMemory());
         participant = new Participant(context, replicas);
         unsealer = new Unsealer(context, replicas, router, participant);
-        reads = new ReadCoordinator(context, replicas, confirmer, router);
+        reads = new ReadCoordinator(context, replicas, confirmer, router, scanner.getMemory());
         transactions = new TransactionCoordinator(context, replicas, router);
     }
 
     /** Serves a client's read that spans the pieces of its root. */
-    public void coordinateRead(Request.Read read, Consumer<Response> responder) {
-        reads.onRead(read, responder);
+    public void coordinateRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder) {
+        reads.onRead(read, channel, responder);
     }
 
     /** Starts to remove the seals of a piece that this node leads, for a put at {@code position}. */
@@ -49,17 +50,26 @@ public final class CrossArcService {
         unsealer.requestUnsealing(arcId, root, position);
     }
 
-    public void onBackupRequest(BackupRequest request, Consumer<Response> responder) {
-        backupSnapshots.onRequest(request, responder);
+    public void onBackupRequest(BackupRequest request, ReplyChannel channel, Consumer<Response> responder) {
+        backupSnapshots.onRequest(request, channel, responder);
     }
 
-    public void onPieceRequest(PieceRequest request, Consumer<Response> responder) {
+    public void onPieceRequest(PieceRequest request, ReplyChannel channel, Consumer<Response> responder) {
         switch (request) {
             case PieceRequest.ReadPiece read ->
-                pieceReader.onRead(read, read.root().getRootHash(), responder);
-            case PieceRequest.ReadSinglePiece(long arcId, Extent extent, Position root, List<Scan> scans) ->
+                pieceReader.onRead(read, read.root().getRootHash(), channel, responder);
+            case PieceRequest.ReadSinglePiece(
+                    long arcId,
+                    Extent extent,
+                    Position root,
+                    List<Scan> scans,
+                    long stopBytes,
+                    long maxBytes) ->
                 pieceReader.onRead(
-                        new PieceRequest.ReadPiece(arcId, extent, root, scans, 0, 0), root.getRootHash(), responder);
+                        new PieceRequest.ReadPiece(arcId, extent, root, scans, 0, 0, stopBytes, maxBytes),
+                        root.getRootHash(),
+                        channel,
+                        responder);
             case PieceRequest.PreparePiece(long arcId, Extent extent, TransactionId id, List<List<Mutation>> writes) ->
                 participant.proposeStep(
                         arcId, id.root(), request, new Command.PrepareTransaction(id, extent, writes), responder);

@@ -3,7 +3,9 @@ package io.arcstore.node.crossarc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ArcScanner;
+import io.arcstore.node.read.BoundedScan;
 import io.arcstore.node.read.ReadBarrier;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ArcReplica;
@@ -12,6 +14,7 @@ import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.PieceRequest.ReadPiece;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,14 +38,14 @@ final class PieceReader {
     }
 
     /** A read without scans includes every committed write to the root with {@code rootHash}, which may stand for all roots. */
-    void onRead(ReadPiece read, long rootHash, Consumer<Response> responder) {
+    void onRead(ReadPiece read, long rootHash, ReplyChannel channel, Consumer<Response> responder) {
         context.counters().increment(Counter.READS);
         ArcReplica replica = replicas.find(read.arcId());
         if (replica == null) {
             responder.accept(refusals.createNotOwner(read.arcId(), read.root(), "has no replica of"));
             return;
         }
-        PendingRead pending = new PendingRead(replica, read, rootHash, responder);
+        PendingRead pending = new PendingRead(replica, read, rootHash, channel, responder);
         ArcStateMachine machine = replica.findMachine();
         if (machine != null
                 && read.holdNanos() > 0
@@ -55,13 +58,16 @@ final class PieceReader {
         }
     }
 
-    private final class PendingRead extends ReadBarrier {
+    private final class PendingRead extends ReadBarrier implements BoundedScan.Caller {
         private final ReadPiece read;
+        private final ReplyChannel channel;
         private final Consumer<Response> responder;
 
-        PendingRead(ArcReplica replica, ReadPiece read, long rootHash, Consumer<Response> responder) {
+        PendingRead(
+                ArcReplica replica, ReadPiece read, long rootHash, ReplyChannel channel, Consumer<Response> responder) {
             super(replica, rootHash, context.getNanos() + ReadConfirmer.TIMEOUT_NANOS);
             this.read = read;
+            this.channel = channel;
             this.responder = responder;
         }
 
@@ -97,13 +103,14 @@ final class PieceReader {
                 restartBarrier();
             } else if (read.scans().isEmpty()) {
                 respond(machine, lastVersion, List.of());
-            } else if (!scanner.scan(
-                    machine,
-                    read.root(),
-                    read.scans(),
-                    scanned -> scanned.ifPresentOrElse(
-                            results -> respond(machine, lastVersion, results), this::refuseDamaged))) {
-                onFailed(ErrorCode.OVERLOADED, "has too many reads in progress for");
+            } else {
+                scanner.scan(
+                        machine,
+                        read.root(),
+                        read.scans(),
+                        new ScanLimit(read.stopBytes(), read.maxBytes()),
+                        this,
+                        results -> respond(machine, lastVersion, results));
             }
         }
 
@@ -117,7 +124,23 @@ final class PieceReader {
             }
         }
 
-        private void refuseDamaged() {
+        @Override
+        public boolean isContinuation() {
+            return true;
+        }
+
+        @Override
+        public ReplyChannel getChannel() {
+            return channel;
+        }
+
+        @Override
+        public void onRefused(ErrorCode code, String reason) {
+            onFailed(code, reason);
+        }
+
+        @Override
+        public void onUnreadable() {
             holds.release(read.arcId(), read.holdId());
             responder.accept(refusals.createDamaged(read.arcId()));
         }

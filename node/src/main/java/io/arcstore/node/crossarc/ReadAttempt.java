@@ -8,11 +8,11 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.crossarc.EmptyIntervals.PieceInterval;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,8 +29,15 @@ import java.util.function.Consumer;
  * version of its last write. If none has changed, all pieces held what they returned at the moment between the two
  * phases. A transaction cannot be half visible at that moment, because a piece that it has locked does not answer.
  * Sealed intervals are skipped, and the second phase confirms with the home arc that they were still sealed.
+ *
+ * <p>The pieces of a step are read in parallel, each with an equal share of the unused reservation. With
+ * {@link #SEQUENTIAL_BYTES} they are read one at a time instead, and the documents beyond the reply are discarded after each,
+ * so the memory does not depend on the number of pieces or scans.
  */
 final class ReadAttempt {
+    /** One full reply, and the answer of one more piece. */
+    static final long SEQUENTIAL_BYTES = 2 * ScanLimit.FULL_REPLY.maxBytes();
+
     private final NodeContext context;
     private final PieceRouter router;
     private final ReadConfirmer confirmer;
@@ -39,11 +46,13 @@ final class ReadAttempt {
     private final Position root;
     private final long holdId;
     private final long holdNanos;
+    private final long reservedBytes;
     private final Consumer<Response> callback;
     private final List<ScanMerger> mergers = new ArrayList<>();
     private final Map<Arc, Long> lastVersions = new LinkedHashMap<>();
     private final Map<PieceInterval, Long> sealIndexes = new LinkedHashMap<>();
     private final Set<String> nodes = new LinkedHashSet<>();
+    private long receivedBytes;
     private int pendingCheckCount;
     private boolean hasStaleSeal;
 
@@ -53,8 +62,14 @@ final class ReadAttempt {
     /** The objects that all attempts of a node share. */
     record Services(NodeContext context, PieceRouter router, ReadConfirmer confirmer, EmptyIntervals emptyIntervals) {}
 
-    /** {@code callback} gets a result or a refusal, which is STALE_EPOCH if a piece has changed. */
-    ReadAttempt(Services services, ArcReplica home, Position root, long holdNanos, Consumer<Response> callback) {
+    /** {@code callback} gets a result or a refusal, which is STALE_EPOCH if a piece has changed, and TOO_LARGE if {@code reservedBytes} is too little. */
+    ReadAttempt(
+            Services services,
+            ArcReplica home,
+            Position root,
+            long holdNanos,
+            long reservedBytes,
+            Consumer<Response> callback) {
         this.context = services.context();
         this.router = services.router();
         this.confirmer = services.confirmer();
@@ -63,6 +78,7 @@ final class ReadAttempt {
         this.root = root;
         this.holdId = context.random().nextLong();
         this.holdNanos = holdNanos;
+        this.reservedBytes = reservedBytes;
         this.callback = callback;
     }
 
@@ -86,9 +102,43 @@ final class ReadAttempt {
             sendResult();
         } else if (readers.isEmpty()) {
             startValidation();
+        } else if (reservedBytes == SEQUENTIAL_BYTES) {
+            readSequentially(readers.entrySet().iterator());
         } else {
-            readPieces(readers, holdNanos, this::readNextPieces);
+            long shareBytes = Math.max(0, reservedBytes - receivedBytes) / readers.size();
+            readPieces(
+                    readers,
+                    new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), shareBytes),
+                    holdNanos,
+                    this::readNextPieces);
         }
+    }
+
+    private void readSequentially(Iterator<Map.Entry<Arc, List<ScanMerger>>> readers) {
+        while (readers.hasNext()) {
+            Map.Entry<Arc, List<ScanMerger>> next = readers.next();
+            Arc piece = next.getKey();
+            long stopBytes = 0;
+            List<ScanMerger> pieceMergers = new ArrayList<>();
+            long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
+            for (ScanMerger merger : mergers) {
+                long mergerBytes = merger.trimDocuments(remainingBytes);
+                if (next.getValue().contains(merger) && !merger.endsBefore(piece)) {
+                    pieceMergers.add(merger);
+                    stopBytes = Math.max(stopBytes, remainingBytes - merger.sumBytesBefore(piece));
+                }
+                remainingBytes -= mergerBytes;
+            }
+            if (!pieceMergers.isEmpty()) {
+                readPieces(
+                        Map.of(piece, pieceMergers),
+                        ScanLimit.stopAfter(stopBytes),
+                        holdNanos,
+                        () -> readSequentially(readers));
+                return;
+            }
+        }
+        readNextPieces();
     }
 
     private List<Arc> takePiecesToScan(ScanMerger merger) {
@@ -110,7 +160,7 @@ final class ReadAttempt {
         pendingCheckCount = sealIndexes.isEmpty() ? 1 : 2;
         Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
         lastVersions.keySet().forEach(piece -> readers.put(piece, List.of()));
-        readPieces(readers, 0, this::completeCheck);
+        readPieces(readers, ScanLimit.FULL_REPLY, 0, this::completeCheck);
         if (!sealIndexes.isEmpty()) {
             long deadlineNanos = context.getNanos() + ReadConfirmer.TIMEOUT_NANOS;
             confirmer.confirm(new SealCheck(
@@ -143,16 +193,25 @@ final class ReadAttempt {
         callback.accept(Response.Refusal.of(ErrorCode.STALE_EPOCH, message));
     }
 
-    private void readPieces(Map<Arc, List<ScanMerger>> readers, long requestedHoldNanos, Runnable onUnchanged) {
+    private void readPieces(
+            Map<Arc, List<ScanMerger>> readers, ScanLimit limit, long requestedHoldNanos, Runnable onUnchanged) {
         List<PieceRequest> requests = new ArrayList<>();
         readers.forEach((piece, pieceMergers) -> {
             List<Scan> scans =
                     pieceMergers.stream().map(merger -> merger.clipScan(piece)).toList();
             requests.add(
                     isSinglePiece
-                            ? new PieceRequest.ReadSinglePiece(piece.id(), piece.extent(), root, scans)
+                            ? new PieceRequest.ReadSinglePiece(
+                                    piece.id(), piece.extent(), root, scans, limit.stopBytes(), limit.maxBytes())
                             : new PieceRequest.ReadPiece(
-                                    piece.id(), piece.extent(), root, scans, holdId, requestedHoldNanos));
+                                    piece.id(),
+                                    piece.extent(),
+                                    root,
+                                    scans,
+                                    holdId,
+                                    requestedHoldNanos,
+                                    limit.stopBytes(),
+                                    limit.maxBytes()));
         });
         router.callPieces(root, requests, responses -> {
             Iterator<Response> iterator = responses.iterator();
@@ -176,6 +235,7 @@ final class ReadAttempt {
             return false;
         }
         nodes.addAll(result.nodes());
+        receivedBytes += ScanExecutor.sumReplyBytes(result.results());
         for (int index = 0; index < pieceMergers.size(); index++) {
             ScanResult scanResult = result.results().get(index);
             pieceMergers.get(index).addResult(piece, scanResult);
@@ -192,12 +252,10 @@ final class ReadAttempt {
     private void sendResult() {
         context.counters().add(Counter.SEALED_SCANS_SKIPPED, sealIndexes.size());
         List<ScanResult> results = new ArrayList<>();
-        long remainingBytes = BufferedStore.MAX_SCAN_BYTES;
+        long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
         for (ScanMerger merger : mergers) {
             ScanResult result = merger.createResult(remainingBytes);
-            remainingBytes -= result.documents().stream()
-                    .mapToLong(ScanExecutor::getReplyBytes)
-                    .sum();
+            remainingBytes -= ScanExecutor.sumReplyBytes(List.of(result));
             results.add(result);
         }
         callback.accept(new Response.ReadResult(context.topology().get().getEpoch(), 0, List.copyOf(nodes), results));

@@ -1,120 +1,135 @@
 package io.arcstore.node.crossarc;
 
-import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
-import io.arcstore.node.read.ArcScanner;
+import io.arcstore.node.crossarc.ReadRound.Query;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadConfirmer;
-import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.Scan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Serves reads that span pieces. Equal reads that arrive during a round share the next one, so the load that a popular
- * page puts on the pieces is bounded. A round repeats its attempt, with longer commit holds, until one validates.
+ * Serves reads that span pieces. Equal reads that arrive during a {@link ReadRound} share the next one, so the load that a
+ * popular page puts on the pieces is bounded.
  */
 final class ReadCoordinator {
-    private static final int MAX_ROUNDS = 128;
+    private static final int MAX_ROUNDS = 2048;
     private static final int MAX_WAITING_READS = 2048;
-    private static final int MAX_ATTEMPTS = 8;
-    private static final long MIN_FIRST_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-    private static final long MAX_FIRST_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(128);
-    /** The first hold lasts for this many mean attempts. An attempt releases it earlier when it validates. */
-    private static final int HOLD_TO_ATTEMPT_RATIO = 4;
-
-    private static final int MEAN_WINDOW_ATTEMPTS = 8;
-    private static final long LAYOUT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final NodeContext context;
-    private final PieceRouter router;
     private final ReplicaSet replicas;
     private final ReadAttempt.Services services;
+    private final ReadMemory roundMemory;
+    private final ReadMemory scanMemory;
+    private final HoldPolicy holdPolicy = new HoldPolicy();
 
     /** For each query with a round in progress, the reads that wait for the next round. */
-    private final Map<Query, List<Consumer<Response>>> waitingReads = new HashMap<>();
+    private final Map<Query, List<Reader>> waitingReaders = new HashMap<>();
 
-    private long meanAttemptNanos;
+    private record Reader(ReplyChannel channel, Consumer<Response> responder) {}
 
-    private record Query(ArcReplica home, Position root, List<Scan> scans) {}
-
-    ReadCoordinator(NodeContext context, ReplicaSet replicas, ReadConfirmer confirmer, PieceRouter router) {
+    ReadCoordinator(
+            NodeContext context,
+            ReplicaSet replicas,
+            ReadConfirmer confirmer,
+            PieceRouter router,
+            ReadMemory scanMemory) {
         this.context = context;
-        this.router = router;
         this.replicas = replicas;
         this.services =
                 new ReadAttempt.Services(context, router, confirmer, new EmptyIntervals(context.scheduler(), router));
+        this.roundMemory = new ReadMemory(context.scheduler(), context.options().memory());
+        this.scanMemory = scanMemory;
     }
 
-    void onRead(Request.Read read, Consumer<Response> responder) {
+    void onRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder) {
         context.counters().increment(Counter.CROSS_ARC_READS);
         Query query = new Query(
                 Objects.requireNonNull(replicas.find(read.arcId())), Objects.requireNonNull(read.root()), read.scans());
-        List<Consumer<Response>> waiting = waitingReads.get(query);
-        if (waiting == null ? waitingReads.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
+        List<Reader> waiting = waitingReaders.get(query);
+        if (waiting == null ? waitingReaders.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
             context.counters().increment(Counter.OVERLOAD_REFUSALS);
             responder.accept(Response.Refusal.of(
                     ErrorCode.OVERLOADED, "node " + context.nodeId() + " coordinates too many reads across arcs"));
         } else if (waiting == null) {
-            startRound(query, List.of(responder));
+            startRound(query, List.of(new Reader(channel, responder)));
         } else {
-            waiting.add(responder);
+            waiting.add(new Reader(channel, responder));
         }
     }
 
-    private void startRound(Query query, List<Consumer<Response>> responders) {
-        List<Consumer<Response>> waiting = new ArrayList<>();
-        waitingReads.put(query, waiting);
-        startAttempt(query, 0, response -> {
-            waitingReads.remove(query);
-            if (!waiting.isEmpty()) {
-                startRound(query, waiting);
-            }
-            responders.forEach(responder -> responder.accept(response));
-        });
+    private void startRound(Query query, List<Reader> readers) {
+        List<Reader> waiting = new ArrayList<>();
+        waitingReaders.put(query, waiting);
+        ReplyChannel channel = readers.size() == 1 ? readers.getFirst().channel() : ReplyChannel.UNBUFFERED;
+        new ReadRound(services, roundMemory, holdPolicy, query, channel, (response, releaseAction) -> {
+                    waitingReaders.remove(query);
+                    if (!waiting.isEmpty()) {
+                        startRound(query, waiting);
+                    }
+                    new Delivery(query, response, releaseAction).sendResponses(readers);
+                })
+                .start();
     }
 
-    private void startAttempt(Query query, int attemptIndex, Consumer<Response> callback) {
-        if (attemptIndex == MAX_ATTEMPTS) {
-            callback.accept(Response.Refusal.of(
-                    ErrorCode.UNAVAILABLE,
-                    "the pieces of the root changed during " + MAX_ATTEMPTS + " attempts to read them"));
-            return;
+    /** Sends the response of a round to its readers, then releases its memory. Each copy of a large one needs a reservation. */
+    private final class Delivery {
+        private final Query query;
+        private final Response response;
+        private final Runnable releaseAction;
+        private int remainingCount;
+
+        Delivery(Query query, Response response, Runnable releaseAction) {
+            this.query = query;
+            this.response = response;
+            this.releaseAction = releaseAction;
         }
-        Runnable retry = () -> startAttempt(query, attemptIndex + 1, callback);
-        List<Arc> pieces = router.findPieces(query.root());
-        if (pieces == null) {
-            context.scheduler().schedule(LAYOUT_RETRY_NANOS, retry);
-            return;
-        }
-        long startNanos = context.getNanos();
-        long firstHoldNanos =
-                Math.clamp(HOLD_TO_ATTEMPT_RATIO * meanAttemptNanos, MIN_FIRST_HOLD_NANOS, MAX_FIRST_HOLD_NANOS);
-        // A long scan would hold commits for long, so it first tries without a hold.
-        boolean expectsSinglePiece = attemptIndex == 0 && ArcScanner.isOneLongScan(query.scans());
-        Consumer<Response> onResponse = response -> {
-            long elapsedNanos = Math.min(context.getNanos() - startNanos, MAX_FIRST_HOLD_NANOS);
-            meanAttemptNanos += (elapsedNanos - meanAttemptNanos) / MEAN_WINDOW_ATTEMPTS;
-            if (response instanceof Response.Refusal refusal && refusal.code() == ErrorCode.STALE_EPOCH) {
-                context.scheduler().defer(retry);
-            } else if (response instanceof Response.Refusal refusal) {
-                // The hints of a piece would mislead the client about the home arc.
-                callback.accept(Response.Refusal.of(refusal.code(), refusal.message()));
-            } else {
-                callback.accept(response);
+
+        void sendResponses(List<Reader> readers) {
+            remainingCount = readers.size();
+            long byteCount =
+                    response instanceof Response.ReadResult result ? ScanExecutor.sumReplyBytes(result.results()) : 0;
+            for (Reader reader : readers) {
+                if (byteCount <= scanMemory.getSmallBytes()) {
+                    sendResponse(reader, response);
+                } else {
+                    scanMemory.reserveBytes(byteCount, true, createRequester(reader), releaseCopy -> {
+                        sendResponse(reader, response);
+                        releaseCopy.run();
+                    });
+                }
             }
-        };
-        new ReadAttempt(services, query.home(), query.root(), firstHoldNanos << attemptIndex, onResponse)
-                .start(query.scans(), pieces, expectsSinglePiece);
+        }
+
+        private ReadMemory.Requester createRequester(Reader reader) {
+            return new ReadMemory.Requester() {
+                @Override
+                public ReplyChannel getChannel() {
+                    return reader.channel();
+                }
+
+                @Override
+                public void onRefused(ErrorCode code, String reason) {
+                    sendResponse(reader, query.createRefusal(context.nodeId(), code, reason));
+                }
+            };
+        }
+
+        private void sendResponse(Reader reader, Response sent) {
+            reader.responder().accept(sent);
+            if (--remainingCount == 0) {
+                releaseAction.run();
+            }
+        }
     }
 }

@@ -5,8 +5,8 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Stripe;
-import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the results of one scan over the pieces of a root, and asks for only as many pieces as its limit needs. */
@@ -33,7 +34,7 @@ final class ScanMerger {
 
     private final List<StoredDocument> documents = new ArrayList<>();
 
-    /** The earliest point after which a piece has documents that it did not return. */
+    /** The earliest point after which documents exist that a piece did not return, or that were discarded. */
     private @Nullable Position truncation;
 
     private int stepCount;
@@ -57,8 +58,7 @@ final class ScanMerger {
             return next;
         }
         Position entryPoint = getEntryPoint(unreadPieces.getFirst());
-        if ((truncation != null && order.compare(truncation, entryPoint) <= 0)
-                || countBefore(entryPoint) > scan.limit()) {
+        if (endsBefore(unreadPieces.getFirst()) || countBefore(entryPoint) > scan.limit()) {
             return next;
         }
         int minCount = Math.max(1, stepCount);
@@ -111,28 +111,61 @@ final class ScanMerger {
                     ? getEntryPoint(piece)
                     : getStartPoint(
                             scan.continueAfter(result.documents().getLast().position()));
-            if (truncation == null || order.compare(end, truncation) < 0) {
-                truncation = end;
-            }
+            truncateAt(end);
         }
+    }
+
+    /**
+     * Discards the documents that are not in the result so far, which stops at the first document that starts after
+     * {@code maxBytes}. Returns the bytes that remain.
+     */
+    long trimDocuments(long maxBytes) {
+        documents.sort(Comparator.comparing(StoredDocument::position, order));
+        int maxCount = Math.min(scan.limit(), truncation == null ? documents.size() : countBefore(truncation));
+        int count = 0;
+        long byteCount = 0;
+        for (; count < maxCount && byteCount < maxBytes; count++) {
+            byteCount += ScanLimit.getReplyBytes(documents.get(count));
+        }
+        if (count < documents.size()) {
+            Position discarded = documents.get(count).position();
+            truncateAt(scan.isDescending() ? discarded.getSuccessor() : discarded);
+            documents.subList(count, documents.size()).clear();
+        }
+        return byteCount;
     }
 
     /** Returns the result, which stops at the first document that starts after {@code maxBytes}. */
     ScanResult createResult(long maxBytes) {
-        documents.sort(Comparator.comparing(StoredDocument::position, order));
-        int maxCount = Math.min(scan.limit(), truncation == null ? documents.size() : countBefore(truncation));
-        int count = 0;
-        for (long byteCount = 0; count < maxCount && byteCount < maxBytes; count++) {
-            byteCount += ScanExecutor.getReplyBytes(documents.get(count));
+        trimDocuments(maxBytes);
+        return new ScanResult(List.copyOf(documents), truncation != null);
+    }
+
+    /** Returns whether the result ends before the scan enters {@code piece}. */
+    boolean endsBefore(Arc piece) {
+        return truncation != null && order.compare(truncation, getEntryPoint(piece)) <= 0;
+    }
+
+    /** Returns the bytes of the documents that the scan passes before it enters {@code piece}. */
+    long sumBytesBefore(Arc piece) {
+        return streamBefore(getEntryPoint(piece))
+                .mapToLong(ScanLimit::getReplyBytes)
+                .sum();
+    }
+
+    private void truncateAt(Position point) {
+        if (truncation == null || order.compare(point, truncation) < 0) {
+            truncation = point;
         }
-        return new ScanResult(List.copyOf(documents.subList(0, count)), truncation != null || count < documents.size());
     }
 
     /** Counts the documents that the scan passes before it reaches the boundary {@code point}. */
     private int countBefore(Position point) {
-        return (int) documents.stream()
-                .filter(document -> document.position().isBefore(point) != scan.isDescending())
-                .count();
+        return (int) streamBefore(point).count();
+    }
+
+    private Stream<StoredDocument> streamBefore(Position point) {
+        return documents.stream().filter(document -> document.position().isBefore(point) != scan.isDescending());
     }
 
     private Position getEntryPoint(Arc piece) {

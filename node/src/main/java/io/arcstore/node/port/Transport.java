@@ -9,4 +9,9 @@ public interface Transport {
 
     /** Sends a frame, connecting if necessary. It is dropped if the peer is unreachable or its send buffer is full. */
     void send(String nodeId, PeerFrame frame);
+
+    /** Returns the channel that carries large replies to {@code nodeId}. */
+    default ReplyChannel getReplyChannel(String nodeId) {
+        return ReplyChannel.UNBUFFERED;
+    }
 }

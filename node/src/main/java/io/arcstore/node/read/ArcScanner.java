@@ -1,17 +1,20 @@
 package io.arcstore.node.read;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.DamagedDataException;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.StoreView;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.Keyspace;
 import io.arcstore.node.store.ScanExecutor;
+import io.arcstore.node.store.ScanOutcome;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import java.util.List;
 import java.util.Optional;
@@ -24,57 +27,121 @@ public final class ArcScanner {
     /** A scan of a piece with at least this limit counts as a page of a cursor, which is not read again. */
     private static final int MIN_LONG_SCAN_LIMIT = 50;
 
-    private static final int MAX_STORE_READS = 2048;
+    /** A read of a whole arc is a page of an export. This size leaves a medium reservation room for the last document. */
+    private static final ScanLimit EXPORT_LIMIT = ScanLimit.stopAfter(1792 << 10);
 
     private final NodeContext context;
-    private int storeReadCount;
+    private final ReadMemory memory;
 
     public ArcScanner(NodeContext context) {
         this.context = context;
+        this.memory = new ReadMemory(context.scheduler(), context.options().memory());
+    }
+
+    public ReadMemory getMemory() {
+        return memory;
     }
 
     /**
      * Runs scans that lie in the interval of the arc and, if {@code root} is given, in its subtree. The results are of
-     * the state now or later. The caller must check that the replica has kept its machine and extent until the callback,
-     * which gets no results if the scans meet damage.
-     *
-     * @return false, without a callback, if too many reads of the store are in progress
+     * the state now or later. The caller must check that the replica has kept its machine and extent until it gets them.
      */
-    public boolean scan(
+    public void scan(
             ArcStateMachine machine,
             @Nullable Position root,
             List<Scan> scans,
-            Consumer<Optional<List<ScanResult>>> callback) {
-        Keyspace keyspace = machine.getKeyspace();
-        List<ScanResult> cached = root == null ? null : context.store().scanCache(keyspace, root.getRootHash(), scans);
-        if (cached != null) {
-            context.counters().increment(Counter.CACHE_HITS);
-            callback.accept(Optional.of(cached));
-            return true;
-        }
-        if (machine.getDamage().isStoreBehind()) {
-            callback.accept(Optional.empty());
-            return true;
-        }
-        if (storeReadCount >= MAX_STORE_READS) {
-            return false;
-        }
-        storeReadCount++;
-        Consumer<Optional<List<ScanResult>>> onRead = results -> {
-            storeReadCount--;
-            callback.accept(results);
-        };
-        Function<StoreView, Optional<List<ScanResult>>> uncachedScan = DamagedDataException.catchIn(
-                view -> ScanExecutor.runScans(view, keyspace.lane(), scans, BufferedStore.MAX_SCAN_BYTES));
+            ScanLimit limit,
+            BoundedScan.Caller caller,
+            Consumer<List<ScanResult>> onResults) {
         if (root == null) {
-            context.store().readSnapshot(uncachedScan, onRead);
-        } else if (isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
-            context.store().readRoots(keyspace.lane(), new long[] {root.getRootHash()}, uncachedScan, onRead);
-        } else {
-            context.counters().increment(Counter.CACHE_MISSES);
-            context.store().scanRoot(keyspace, root.getRootHash(), scans, onRead);
+            createScan(
+                            machine,
+                            scans,
+                            EXPORT_LIMIT,
+                            caller,
+                            onResults,
+                            (runLimit, callback) ->
+                                    context.store().readSnapshot(createTask(machine, scans, runLimit), callback))
+                    .start(memory.getMediumBytes());
+            return;
         }
+        List<ScanResult> cached = context.store().scanCache(machine.getKeyspace(), root.getRootHash(), scans);
+        if (cached == null) {
+            createScan(machine, scans, limit, caller, onResults, createRootRead(machine, root, scans))
+                    .start(memory.getSmallBytes());
+        } else if (limit.maxBytes() < ScanLimit.FULL_REPLY.maxBytes()
+                && ScanExecutor.sumReplyBytes(cached) > limit.maxBytes()) {
+            caller.onTooLarge();
+        } else {
+            context.counters().increment(Counter.CACHE_HITS);
+            onResults.accept(cached);
+        }
+    }
+
+    /** Tries to cache what {@code scans} select in {@code root}, if that is small, and then tells {@code callback} whether it has. Returns true. */
+    public boolean scan(ArcStateMachine machine, Position root, List<Scan> scans, Consumer<Boolean> callback) {
+        Runnable onDone = () -> callback.accept(false);
+        BoundedScan.Caller caller = new BoundedScan.Caller() {
+            @Override
+            public ReplyChannel getChannel() {
+                return ReplyChannel.UNBUFFERED;
+            }
+
+            @Override
+            public void onRefused(ErrorCode code, String reason) {
+                onDone.run();
+            }
+
+            @Override
+            public void onUnreadable() {
+                onDone.run();
+            }
+        };
+        scan(
+                machine,
+                root,
+                scans,
+                new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), memory.getSmallBytes()),
+                caller,
+                _ -> callback.accept(true));
         return true;
+    }
+
+    private BoundedScan createScan(
+            ArcStateMachine machine,
+            List<Scan> scans,
+            ScanLimit limit,
+            BoundedScan.Caller caller,
+            Consumer<List<ScanResult>> onResults,
+            BoundedScan.StoreRead storeRead) {
+        BoundedScan.StoreRead checkedRead = (runLimit, callback) -> {
+            if (machine.getDamage().isStoreBehind()) {
+                callback.accept(Optional.empty());
+            } else {
+                storeRead.readStore(runLimit, callback);
+            }
+        };
+        return new BoundedScan(memory, scans, limit, checkedRead, caller, onResults);
+    }
+
+    private BoundedScan.StoreRead createRootRead(ArcStateMachine machine, Position root, List<Scan> scans) {
+        Keyspace keyspace = machine.getKeyspace();
+        if (isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
+            return (limit, callback) -> context.store()
+                    .readRoots(
+                            keyspace.lane(),
+                            new long[] {root.getRootHash()},
+                            createTask(machine, scans, limit),
+                            callback);
+        }
+        context.counters().increment(Counter.CACHE_MISSES);
+        return (limit, callback) -> context.store().scanRoot(keyspace, root.getRootHash(), scans, limit, callback);
+    }
+
+    private static Function<StoreView, Optional<ScanOutcome>> createTask(
+            ArcStateMachine machine, List<Scan> scans, ScanLimit limit) {
+        int lane = machine.getKeyspace().lane();
+        return DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, lane, scans, limit));
     }
 
     public static boolean isOneLongScan(List<Scan> scans) {

@@ -8,6 +8,7 @@ import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.Refusals;
 import io.arcstore.node.replica.ReplicaSet;
@@ -16,11 +17,10 @@ import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.Entry;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,15 +34,19 @@ public final class ReadService {
     private final Refusals refusals;
     private final ReadConfirmer confirmer;
     private final ArcScanner scanner;
-    private final BiConsumer<Request.Read, Consumer<Response>> crossArcReader;
+    private final CrossArcReader crossArcReader;
 
-    /** {@code crossArcReader} serves the reads that span the pieces of a root whose home arc is here. */
+    /** Serves the reads that span the pieces of a root whose home arc is here. */
+    public interface CrossArcReader {
+        void coordinateRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder);
+    }
+
     public ReadService(
             NodeContext context,
             ReplicaSet replicas,
             ReadConfirmer confirmer,
             ArcScanner scanner,
-            BiConsumer<Request.Read, Consumer<Response>> crossArcReader) {
+            CrossArcReader crossArcReader) {
         this.context = context;
         this.replicas = replicas;
         this.refusals = new Refusals(context, replicas);
@@ -52,7 +56,8 @@ public final class ReadService {
     }
 
     /** {@code clientWitnessId} is the witness of a {@link Request.TentativeRead}, or null. */
-    public void onRead(Request.Read read, @Nullable String clientWitnessId, Consumer<Response> responder) {
+    public void onRead(
+            Request.Read read, @Nullable String clientWitnessId, ReplyChannel channel, Consumer<Response> responder) {
         context.counters().increment(Counter.READS);
         if (!isValid(read)) {
             responder.accept(Response.Refusal.of(
@@ -66,7 +71,7 @@ public final class ReadService {
             responder.accept(refusals.createNotOwner(read.arcId(), read.root(), "has no replica of"));
             return;
         }
-        PendingRead pending = new PendingRead(replica, read, clientWitnessId, responder);
+        PendingRead pending = new PendingRead(replica, read, clientWitnessId, channel, responder);
         if (pending.checkRoute(machine.getArc())) {
             confirmer.confirm(pending);
         }
@@ -87,21 +92,27 @@ public final class ReadService {
         return read.arcId() != Arc.CONTROLLER_ID && read.scans().size() <= MAX_SCANS;
     }
 
-    private final class PendingRead extends ReadBarrier {
+    private final class PendingRead extends ReadBarrier implements BoundedScan.Caller {
         private final Request.Read read;
         private final @Nullable String clientWitnessId;
+        private final ReplyChannel channel;
         private final Consumer<Response> responder;
         /** The descriptor that the route was last checked against. */
         private long checkedRevision;
 
         PendingRead(
-                ArcReplica replica, Request.Read read, @Nullable String clientWitnessId, Consumer<Response> responder) {
+                ArcReplica replica,
+                Request.Read read,
+                @Nullable String clientWitnessId,
+                ReplyChannel channel,
+                Consumer<Response> responder) {
             super(
                     replica,
                     read.root() == null ? Entry.ALL_KEYS : read.root().getRootHash(),
                     context.getNanos() + ReadConfirmer.TIMEOUT_NANOS);
             this.read = read;
             this.clientWitnessId = clientWitnessId;
+            this.channel = channel;
             this.responder = responder;
         }
 
@@ -118,7 +129,7 @@ public final class ReadService {
             if (read.arcEpoch() >= arc.getEpoch()
                     && root != null
                     && arc.extent().contains(root)) {
-                crossArcReader.accept(read, responder);
+                crossArcReader.coordinateRead(read, channel, responder);
             } else {
                 refuseStaleEpoch(arc);
             }
@@ -141,9 +152,7 @@ public final class ReadService {
                 return;
             }
             List<Scan> scans = read.root() == null ? ArcScanner.clipScans(read.scans(), arc) : read.scans();
-            if (!scanner.scan(machine, read.root(), scans, results -> onScanned(machine, results))) {
-                responder.accept(refusals.createOverloaded(read.arcId()));
-            }
+            scanner.scan(machine, read.root(), scans, ScanLimit.FULL_REPLY, this, results -> respond(machine, results));
         }
 
         @Override
@@ -151,12 +160,19 @@ public final class ReadService {
             responder.accept(refusals.createWithReason(read.arcId(), read.root(), code, reason));
         }
 
-        private void onScanned(ArcStateMachine machine, Optional<List<ScanResult>> results) {
-            if (results.isPresent()) {
-                respond(machine, results.get());
-            } else {
-                responder.accept(refusals.createDamaged(read.arcId()));
-            }
+        @Override
+        public ReplyChannel getChannel() {
+            return channel;
+        }
+
+        @Override
+        public void onRefused(ErrorCode code, String reason) {
+            onFailed(code, reason);
+        }
+
+        @Override
+        public void onUnreadable() {
+            responder.accept(refusals.createDamaged(read.arcId()));
         }
 
         private void respond(ArcStateMachine machine, List<ScanResult> results) {

@@ -17,12 +17,12 @@ import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
-import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.RepairRequest.ReadIntervals;
 import io.arcstore.protocol.RepairResponse.IntervalContents;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +112,7 @@ final class IntervalSource {
         ContentReader reader = new ContentReader(
                 extent.getLane(),
                 request.includesState()
-                        ? BufferedStore.MAX_SCAN_BYTES
+                        ? ScanLimit.FULL_REPLY.stopBytes()
                         : context.options().snapshotChunkBytes());
         readCount++;
         context.store()
@@ -187,7 +187,7 @@ final class IntervalSource {
             intervals.add(new Interval(intact.start(), end));
             documents.addAll(result.documents());
             remainingBytes -= result.documents().stream()
-                    .mapToLong(ScanExecutor::getReplyBytes)
+                    .mapToLong(ScanLimit::getReplyBytes)
                     .sum();
             return end;
         }

@@ -2,7 +2,6 @@ package io.arcstore.node.store;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Interval;
-import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
@@ -20,6 +19,7 @@ import io.arcstore.node.port.StoreSnapshot;
 import io.arcstore.node.port.StoreView;
 import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.protocol.Scheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -47,8 +47,8 @@ import org.jspecify.annotations.Nullable;
  * together and writes the state of each arc less often.
  */
 public final class BufferedStore {
-    /** Scans stop after this many bytes, so that the reply stays within its limit with one more document. */
-    public static final long MAX_SCAN_BYTES = Limits.MAX_REPLY_BYTES - Limits.MAX_DOCUMENT_BYTES;
+    /** The heap of one unwritten change beyond its document. */
+    private static final int CHANGE_OVERHEAD_BYTES = 128;
 
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** Longer than the write stalls of a healthy store under load, which must not move leaderships. */
@@ -101,7 +101,7 @@ public final class BufferedStore {
         }
     }
 
-    private record CacheFill(List<ScanResult> results, List<KnownInterval> knownIntervals) {}
+    private record CacheFill(ScanOutcome outcome, List<KnownInterval> knownIntervals) {}
 
     public BufferedStore(DocumentStore store, Scheduler scheduler, NodeOptions options) {
         this.store = store;
@@ -236,7 +236,11 @@ public final class BufferedStore {
 
     /** Runs scans inside one root against the store, and caches what they read. They yield nothing if they meet damage. */
     public void scanRoot(
-            Keyspace keyspace, long rootHash, List<Scan> scans, Consumer<Optional<List<ScanResult>>> callback) {
+            Keyspace keyspace,
+            long rootHash,
+            List<Scan> scans,
+            ScanLimit limit,
+            Consumer<Optional<ScanOutcome>> callback) {
         Consumer<List<KnownInterval>> cacheFiller = cache.startFill(keyspace, rootHash);
         readRoots(
                 keyspace.lane(),
@@ -244,12 +248,11 @@ public final class BufferedStore {
                 DamagedDataException.catchIn(view -> {
                     List<KnownInterval> knownIntervals = new ArrayList<>();
                     return new CacheFill(
-                            new ScanExecutor(view, keyspace.lane(), MAX_SCAN_BYTES, knownIntervals).run(scans),
-                            knownIntervals);
+                            ScanExecutor.runScans(view, keyspace.lane(), scans, limit, knownIntervals), knownIntervals);
                 }),
                 fill -> {
                     cacheFiller.accept(fill.map(CacheFill::knownIntervals).orElse(List.of()));
-                    callback.accept(fill.map(CacheFill::results));
+                    callback.accept(fill.map(CacheFill::outcome));
                 });
     }
 
@@ -286,7 +289,7 @@ public final class BufferedStore {
         openBatch.changesByRootHash.put(
                 rootHash, RootChanges.append(openBatch.changesByRootHash.get(rootHash), openBatch.number, operation));
         cache.apply(keyspace, rootHash, operation);
-        add(operation, byteCount);
+        add(operation, byteCount + CHANGE_OVERHEAD_BYTES);
     }
 
     private void submitUnlessBusy() {

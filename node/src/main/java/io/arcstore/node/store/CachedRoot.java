@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * stays cached while orders arrive, and a write never pays for copying the root.
  */
 final class CachedRoot {
-    private static final int MAX_ROOT_BYTES = 256 << 10;
+    static final int MAX_ROOT_BYTES = 256 << 10;
+    private static final int MAX_REPLY_BYTES = 2 * MAX_ROOT_BYTES;
     private static final int MAX_PREFETCH_BYTES = 20 << 10;
     private static final int ROOT_OVERHEAD_BYTES = 120;
     private static final int CHANGE_OVERHEAD_BYTES = 128;
@@ -62,7 +63,7 @@ final class CachedRoot {
         return ROOT_OVERHEAD_BYTES + packedBytes.length + queuedBytes;
     }
 
-    /** Returns the results of {@code scans}, or null if they depend on positions outside the cached intervals. */
+    /** Returns the results of {@code scans}, or null if they are large or depend on positions outside the cached intervals. */
     @Nullable
     List<ScanResult> runScans(List<Scan> scans) {
         unreadChangeCount = 0;
@@ -72,9 +73,7 @@ final class CachedRoot {
         if (queuedChanges != null) {
             finishEdit(startEdit());
         }
-        if ((long) scans.size() * packedBytes.length > BufferedStore.MAX_SCAN_BYTES) {
-            return null;
-        }
+
         PackedRoot packed = new PackedRoot(packedBytes);
         List<ScanResult> results = new ArrayList<>(scans.size());
         for (Scan scan : scans) {
@@ -84,7 +83,10 @@ final class CachedRoot {
             }
             results.add(result);
         }
-        return results;
+        // Overlapping scans repeat documents, and only a read of the store reserves memory for its reply.
+        boolean isLarge = (long) scans.size() * packedBytes.length > MAX_REPLY_BYTES
+                && ScanExecutor.sumReplyBytes(results) > MAX_REPLY_BYTES;
+        return isLarge ? null : results;
     }
 
     void applyChange(StoreOperation.DocumentChange change) {

@@ -8,25 +8,26 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.node.port.DocumentCursor;
 import io.arcstore.node.port.StoreView;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.wire.EncodedList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the scans of one read against a view. It serves both the store and the cache. */
 public final class ScanExecutor {
-    /** The bytes that each document adds to a reply beyond its logical size, at most. */
-    private static final int DOCUMENT_OVERHEAD_BYTES = 16;
 
     private final StoreView view;
     private final int lane;
     private final @Nullable List<KnownInterval> knownIntervals;
     private long remainingBytes;
+    private long knownBytes;
 
     /** An interval with all of its documents, in ascending order. */
     record KnownInterval(Interval interval, List<StoredDocument> documents) {}
 
-    /** If {@code knownIntervals} is given, the executor adds to it each interval that it has seen completely. */
+    /** If {@code knownIntervals} is given, the executor adds to it each interval that it has seen completely, or none if the cache would not take them. */
     ScanExecutor(StoreView view, int lane, long maxBytes, @Nullable List<KnownInterval> knownIntervals) {
         this.view = view;
         this.lane = lane;
@@ -39,9 +40,31 @@ public final class ScanExecutor {
         return new ScanExecutor(view, lane, maxBytes, null).run(scans);
     }
 
-    /** Returns how much of the byte limit of a read {@code document} takes. */
-    public static long getReplyBytes(StoredDocument document) {
-        return (long) document.getByteCount() + DOCUMENT_OVERHEAD_BYTES;
+    /** Runs {@code scans}, and reads at most one document beyond what {@code limit} allows. */
+    public static ScanOutcome runScans(StoreView view, int lane, List<Scan> scans, ScanLimit limit) {
+        return runScans(view, lane, scans, limit, null);
+    }
+
+    static ScanOutcome runScans(
+            StoreView view, int lane, List<Scan> scans, ScanLimit limit, @Nullable List<KnownInterval> knownIntervals) {
+        long stopBytes = Math.min(limit.stopBytes(), limit.maxBytes() + 1);
+        ScanExecutor executor = new ScanExecutor(view, lane, stopBytes, knownIntervals);
+        List<ScanResult> results = executor.run(scans);
+        long byteCount = stopBytes - executor.remainingBytes;
+        return byteCount > limit.maxBytes() ? new ScanOutcome.TooLarge(byteCount) : new ScanOutcome.Results(results);
+    }
+
+    /** Returns how much of a {@link ScanLimit} {@code results} take. */
+    public static long sumReplyBytes(List<ScanResult> results) {
+        long byteCount = 0;
+        for (ScanResult result : results) {
+            byteCount += result.documents() instanceof EncodedList<StoredDocument> encoded
+                    ? encoded.getEncodedBytes() + (long) encoded.size() * ScanLimit.DOCUMENT_OVERHEAD_BYTES
+                    : result.documents().stream()
+                            .mapToLong(ScanLimit::getReplyBytes)
+                            .sum();
+        }
+        return byteCount;
     }
 
     List<ScanResult> run(List<Scan> scans) {
@@ -61,7 +84,7 @@ public final class ScanExecutor {
             StoredDocument document = view.findDocument(lane, interval.start());
             List<StoredDocument> documents = document == null ? List.of() : List.of(countBytes(document));
             if (knownIntervals != null) {
-                knownIntervals.add(new KnownInterval(interval, documents));
+                addKnownInterval(knownIntervals, new KnownInterval(interval, documents));
             }
             return new ScanResult(documents, false);
         }
@@ -85,10 +108,23 @@ public final class ScanExecutor {
                 break;
             }
         }
-        if (knownIntervals != null && !hasSkipped) {
-            knownIntervals.add(createKnownInterval(scan, documents, position == null ? null : cursor.getDocument()));
+        if (knownIntervals != null && !hasSkipped && knownBytes <= CachedRoot.MAX_ROOT_BYTES) {
+            addKnownInterval(
+                    knownIntervals,
+                    createKnownInterval(scan, documents, position == null ? null : cursor.getDocument()));
         }
         return new ScanResult(documents, position != null);
+    }
+
+    private void addKnownInterval(List<KnownInterval> intervals, KnownInterval known) {
+        for (StoredDocument document : known.documents()) {
+            knownBytes += document.getByteCount();
+        }
+        if (knownBytes <= CachedRoot.MAX_ROOT_BYTES) {
+            intervals.add(known);
+        } else {
+            intervals.clear();
+        }
     }
 
     /** The interval includes {@code next}, the document after the result, so that the cache can tell that there are more. */
@@ -106,7 +142,7 @@ public final class ScanExecutor {
     }
 
     private StoredDocument countBytes(StoredDocument document) {
-        remainingBytes -= getReplyBytes(document);
+        remainingBytes -= ScanLimit.getReplyBytes(document);
         return document;
     }
 

@@ -73,6 +73,31 @@ class ScanMergerTest {
         }
     }
 
+    @Test
+    void trimmingAfterEachPieceKeepsTheResultOfTheByteLimit() {
+        for (int seed = 0; seed < 3000; seed++) {
+            Random random = new Random(seed);
+            List<StoredDocument> documents = createOrders(random.ints(random.nextInt(60), 0, 100));
+            Scan scan = new Scan(Interval.ofDescendants(ORDERS), random.nextBoolean(), random.nextInt(50), 32);
+            long maxBytes = random.nextInt(4000);
+            ScanMerger untrimmed = new ScanMerger(scan, createPieces());
+            readPieces(untrimmed, documents, () -> Integer.MAX_VALUE);
+            ScanMerger trimmed = new ScanMerger(scan, createPieces());
+
+            readPieces(trimmed, documents, () -> {
+                trimmed.trimDocuments(maxBytes);
+                return Integer.MAX_VALUE;
+            });
+
+            ScanResult actual = trimmed.createResult(maxBytes);
+            assertThat(actual)
+                    .as("seed %d", seed)
+                    .isEqualTo(untrimmed.createResult(maxBytes))
+                    .isEqualTo(
+                            runScan(scan, documents.stream(), actual.documents().size()));
+        }
+    }
+
     private static List<Arc> readPieces(
             ScanMerger merger, List<StoredDocument> documents, Supplier<Integer> maxCounts) {
         List<Arc> readPieces = new ArrayList<>();

@@ -45,6 +45,14 @@ public final class EncodedList<T> extends AbstractList<T> {
         return size;
     }
 
+    public long getEncodedBytes() {
+        long byteCount = 0;
+        for (int index = 0; index < 2 * size; index += 2) {
+            byteCount += ranges[index + 1] - ranges[index];
+        }
+        return byteCount;
+    }
+
     void writeElements(ByteBuf output) {
         for (int index = 0; index < 2 * size; index += 2) {
             output.writeBytes(bytes, ranges[index], ranges[index + 1] - ranges[index]);

@@ -59,6 +59,7 @@ public final class Gateway implements AutoCloseable {
                 workers,
                 metrics,
                 new AtomicLong(),
+                new LargeReplyBudget(options.maxBufferedBytes(), options.stallTimeout()),
                 new AtomicInteger());
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * @param ownClient serves the public endpoints
  * @param workers parses and renders large bodies, which would delay the other connections of an event loop
- * @param bufferedBytes the size of all request bodies in progress and all responses not yet sent
+ * @param bufferedBytes the size of all request bodies in progress and all small responses not yet sent
  * @param activeRequestCount the complete requests whose response has not been sent
  */
 record GatewayContext(
@@ -23,4 +23,5 @@ record GatewayContext(
         Executor workers,
         ProcessMetrics metrics,
         AtomicLong bufferedBytes,
+        LargeReplyBudget largeReplyBudget,
         AtomicInteger activeRequestCount) {}

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * How a gateway listens.
  *
  * @param stallTimeout how long an incomplete request may send nothing before it is refused
- * @param maxBufferedBytes the size of buffered bodies above which requests are refused with OVERLOADED
+ * @param maxBufferedBytes the size of buffered bodies above which requests are refused with OVERLOADED, and that of unsent large responses above which further ones wait
  */
 public record GatewayOptions(
         InetSocketAddress address,

@@ -29,6 +29,7 @@ import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final GatewayContext gateway;
     private final Channel channel;
+    private final LargeReplyBudget.Reservation replyReservation;
 
     /** Input that arrived while {@link #isSuspended}. One socket read bounds it, since reading then stops. */
     private final Queue<Object> pendingInput = new ArrayDeque<>();
@@ -69,6 +71,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     HttpConnection(GatewayContext gateway, Channel channel) {
         this.gateway = gateway;
         this.channel = channel;
+        this.replyReservation = gateway.largeReplyBudget().createReservation();
     }
 
     @Override
@@ -86,7 +89,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             Duration stallTimeout = gateway.options().stallTimeout();
             if (upload != null) {
                 refuseTruncatedBody(upload, "no data arrived for " + stallTimeout.toMillis() + " ms");
-            } else if (stallTimeout.multipliedBy(idleEventCount).compareTo(IDLE_TIMEOUT) >= 0) {
+            } else if (stallTimeout.multipliedBy(idleEventCount).compareTo(IDLE_TIMEOUT) >= 0
+                    || (!idle.isFirst() && replyReservation.isDelayingOthers())) {
                 channel.close();
             }
         }
@@ -213,12 +217,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         ApiRequest request = current.request();
-        if (chargeBytes(byteCount) > gateway.options().maxBufferedBytes()
-                && !request.getEndpoint().isPublic()) {
+        // The last quarter is for small requests, so that large uploads cannot get them refused.
+        boolean isSmall = request.getBodyLength() + byteCount <= MAX_INLINE_BYTES;
+        long limitBytes = gateway.options().maxBufferedBytes() * (isSmall ? 4 : 3) / 4;
+        if (chargeBytes(byteCount) > limitBytes && !request.getEndpoint().isPublic()) {
             throw new ArcstoreException(
                     ErrorCode.OVERLOADED,
-                    "the gateway buffers more than " + gateway.options().maxBufferedBytes()
-                            + " bytes of requests and responses; retry later");
+                    "the gateway buffers more than " + limitBytes + " bytes of requests and responses; retry later");
         }
         request.appendBody(content.content());
         if (content instanceof LastHttpContent) {
@@ -230,8 +235,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private CompletableFuture<Reply> handleRequest(Upload complete) {
         long startNanos = System.nanoTime();
         Endpoint endpoint = complete.request().getEndpoint();
-        return endpoint.handler()
-                .handleRequest(complete.client(), complete.request())
+        Supplier<CompletableFuture<Reply>> handler =
+                () -> endpoint.handler().handleRequest(complete.client(), complete.request());
+        return (endpoint.isWrite() || endpoint.isPublic() ? handler.get() : replyReservation.runRead(handler))
                 .whenComplete((_, _) -> {
                     if (!endpoint.isPublic()) {
                         gateway.metrics().recordDuration(endpoint.isWrite(), startNanos);
@@ -269,9 +275,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (isLast || !protocolVersion.isKeepAliveDefault()) {
             response.headers().set("Connection", isLast ? "close" : "keep-alive");
         }
-        chargeBytes(response.content().readableBytes() - chargedBytes);
+        chargeBytes((replyReservation.isHeld() ? 0 : response.content().readableBytes()) - chargedBytes);
         channel.writeAndFlush(response).addListener(write -> {
             chargeBytes(-chargedBytes);
+            replyReservation.release();
             gateway.activeRequestCount().decrementAndGet();
             if (!write.isSuccess()) {
                 channel.close();

@@ -2,6 +2,8 @@ package io.arcstore.server.net;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.node.port.ReplyChannel;
+import io.arcstore.node.port.RequestHandler;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Codec;
@@ -12,19 +14,19 @@ import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.net.RequestBudget.Reservation;
 import io.arcstore.server.security.ClientAuthorizer;
 import io.netty.buffer.ByteBuf;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of one authenticated client. A request beyond the {@link RequestBudget} is refused with OVERLOADED before
  * the node sees it. While the client does not read its responses, its requests are neither read nor started; after that,
- * the results of its reads are replaced by OVERLOADED; and finally the connection times out.
+ * the results of its reads are replaced by OVERLOADED; and finally the connection times out. The node builds a large result
+ * only after the previous one has left.
  */
-final class ClientSession implements Session {
+final class ClientSession implements Session, ReplyChannel {
     private static final long PAUSE_UNSENT_BYTES = 256 << 10;
     private static final long MAX_UNSENT_BYTES = 32 << 20;
-    /** Whatever the other clients hold, one with less unsent output than this is served. */
+    /** Whatever the other clients hold, one with less blocked output than this is read. */
     private static final long GUARANTEED_UNSENT_BYTES = 64 << 10;
 
     private static final Codec<Long> CALL_ID = Codec.of(Long.class);
@@ -50,7 +52,7 @@ final class ClientSession implements Session {
             RequestScheduler requestScheduler,
             ByteBudget outputBudget,
             ProcessMetrics metrics,
-            BiConsumer<Request, Consumer<Response>> requestHandler) {}
+            RequestHandler requestHandler) {}
 
     ClientSession(Connection connection, Shared shared, ClientAuthorizer authorizer) {
         this.authorizer = authorizer;
@@ -92,6 +94,7 @@ final class ClientSession implements Session {
             reservation.release();
             throw e;
         }
+        reservation.addElements(countElements(frame.request()));
         shared.loop().runGuarded(() -> handleRequest(frame.callId(), frame.request(), reservation));
     }
 
@@ -108,8 +111,18 @@ final class ClientSession implements Session {
         if (call.isReadOrWrite()) {
             queue.submitRequest(call);
         } else {
-            shared.requestHandler().accept(request, call);
+            shared.requestHandler().handleRequest(request, this, call);
         }
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return !shared.outputBudget().isHalfUsed() && !connection.hasUnsentHeapFrame() && !isBehind();
+    }
+
+    @Override
+    public boolean isClosed() {
+        return connection.isClosed();
     }
 
     @Override
@@ -133,6 +146,15 @@ final class ClientSession implements Session {
         return reservation;
     }
 
+    private static int countElements(Request request) {
+        return switch (request) {
+            case Request.Read read -> read.scans().size();
+            case Request.TentativeRead tentative -> tentative.read().scans().size();
+            case Request.Write write -> write.mutations().size();
+            default -> 0;
+        };
+    }
+
     /** Returns whether {@code response} can be large, and reports no effect. */
     private static boolean isDroppable(Response response) {
         return response instanceof Response.ReadResult
@@ -147,9 +169,10 @@ final class ClientSession implements Session {
         return connection.getBlockedBytes() > limitBytes;
     }
 
+    /** Frames on the heap do not count, because {@link #hasCapacity} has bounded them before they were built. */
     private boolean isOutputFull() {
-        long limitBytes = shared.outputBudget().isOverHardLimit() ? GUARANTEED_UNSENT_BYTES : MAX_UNSENT_BYTES;
-        return connection.getUnsentBytes() > limitBytes;
+        return connection.getUnsentDirectBytes() > MAX_UNSENT_BYTES
+                || (shared.outputBudget().isExhaustedByDirectBytes() && connection.getBlockedBytes() > 0);
     }
 
     private void sendResponse(long callId, Response response) {
@@ -191,7 +214,7 @@ final class ClientSession implements Session {
         @Override
         public void start(Runnable listener) {
             onAnswered = listener;
-            shared.requestHandler().accept(request, this);
+            shared.requestHandler().handleRequest(request, ClientSession.this, this);
         }
 
         @Override

@@ -44,13 +44,14 @@ final class Connection extends ByteToMessageDecoder {
 
     private final ConnectionSet connections;
     private final NodeLoop loop;
-    private final Queue<ByteBuf> fullBuffers = new ArrayDeque<>();
+    private final Queue<Output> fullBuffers = new ArrayDeque<>();
     private Session session;
     private ByteBudget outputBudget;
     private @Nullable SocketChannel channel;
     private @Nullable ByteBuf openBuffer;
     private @Nullable ByteBuf largeInputFrame;
     private long unsentBytes;
+    private long unsentHeapBytes;
     private long blockedBytes;
     private int bytesToSkip;
     private int iterationFrameCount;
@@ -64,6 +65,9 @@ final class Connection extends ByteToMessageDecoder {
     private boolean isInputDiscarded;
     private boolean isClosed;
 
+    /** {@code heldBytes} become free when {@code buffer} has left. The last slice of a frame holds all of it. */
+    private record Output(ByteBuf buffer, boolean isSlice, int heldBytes) {}
+
     Connection(ConnectionSet connections, ByteBudget outputBudget, Session session) {
         this.connections = connections;
         this.loop = connections.getLoop();
@@ -74,8 +78,10 @@ final class Connection extends ByteToMessageDecoder {
 
     /** Ends the handshake. Unsent output moves to {@code newBudget}. */
     void establish(Session newSession, ByteBudget newBudget) {
-        outputBudget.addBytes(-unsentBytes);
-        newBudget.addBytes(unsentBytes);
+        outputBudget.addDirectBytes(-getUnsentDirectBytes());
+        outputBudget.addHeapBytes(-unsentHeapBytes);
+        newBudget.addDirectBytes(getUnsentDirectBytes());
+        newBudget.addHeapBytes(unsentHeapBytes);
         outputBudget = newBudget;
         session = newSession;
         isEstablished = true;
@@ -96,6 +102,16 @@ final class Connection extends ByteToMessageDecoder {
     /** Returns the memory held by output that the kernel has not taken. */
     long getUnsentBytes() {
         return unsentBytes;
+    }
+
+    /** Returns the part of the unsent output that is in direct buffers. */
+    long getUnsentDirectBytes() {
+        return unsentBytes - unsentHeapBytes;
+    }
+
+    /** Returns whether a frame that exceeds a direct buffer is unsent. */
+    boolean hasUnsentHeapFrame() {
+        return unsentHeapBytes > 0;
     }
 
     /** Returns the part of the unsent output for which the socket had no room. */
@@ -123,8 +139,10 @@ final class Connection extends ByteToMessageDecoder {
             GatheringBuffer frame = new GatheringBuffer(MIN_SHARED_BYTES);
             frameWriter.accept(frame);
             ByteBuf content = frame.getContent();
+            int frameBytes = content.readableBytes();
             while (content.isReadable()) {
-                queueBuffer(content.readRetainedSlice(Math.min(content.readableBytes(), MAX_DIRECT_BUFFER_BYTES)));
+                ByteBuf slice = content.readRetainedSlice(Math.min(content.readableBytes(), MAX_DIRECT_BUFFER_BYTES));
+                queueOutput(new Output(slice, true, content.isReadable() ? 0 : frameBytes));
             }
             content.release();
         }
@@ -155,15 +173,13 @@ final class Connection extends ByteToMessageDecoder {
 
     private void writeFullBuffers(SocketChannel socket) {
         while (!fullBuffers.isEmpty() && !isWritingSlice) {
-            ByteBuf buffer = fullBuffers.remove();
-            int capacity = buffer.capacity();
-            boolean isSlice = !buffer.isDirect();
-            isWritingSlice = isSlice;
-            var _ = socket.write(buffer).addListener(_ -> {
+            Output output = fullBuffers.remove();
+            isWritingSlice = output.isSlice();
+            var _ = socket.write(output.buffer()).addListener(_ -> {
                 outputTicks = 0;
-                blockedBytes = Math.max(0, blockedBytes - capacity);
-                addUnsentBytes(-capacity);
-                if (isSlice) {
+                blockedBytes = Math.max(0, blockedBytes - output.heldBytes());
+                addUnsentBytes(output, -output.heldBytes());
+                if (output.isSlice()) {
                     loop.schedule(0, this::writeNextSlice);
                 }
             });
@@ -218,9 +234,9 @@ final class Connection extends ByteToMessageDecoder {
         connections.remove(this);
         queueOpenBuffer();
         while (!fullBuffers.isEmpty()) {
-            ByteBuf buffer = fullBuffers.remove();
-            addUnsentBytes(-buffer.capacity());
-            buffer.release();
+            Output output = fullBuffers.remove();
+            addUnsentBytes(output, -output.heldBytes());
+            output.buffer().release();
         }
         if (channel != null) {
             var _ = channel.close();
@@ -244,18 +260,23 @@ final class Connection extends ByteToMessageDecoder {
         ByteBuf buffer = openBuffer;
         if (buffer != null) {
             openBuffer = null;
-            queueBuffer(buffer);
+            queueOutput(new Output(buffer, false, buffer.capacity()));
         }
     }
 
-    private void queueBuffer(ByteBuf buffer) {
-        fullBuffers.add(buffer);
-        addUnsentBytes(buffer.capacity());
+    private void queueOutput(Output output) {
+        fullBuffers.add(output);
+        addUnsentBytes(output, output.heldBytes());
     }
 
-    private void addUnsentBytes(long delta) {
+    private void addUnsentBytes(Output output, long delta) {
         unsentBytes += delta;
-        outputBudget.addBytes(delta);
+        if (output.isSlice()) {
+            unsentHeapBytes += delta;
+            outputBudget.addHeapBytes(delta);
+        } else {
+            outputBudget.addDirectBytes(delta);
+        }
         session.onUnsentBytesChanged();
     }
 

@@ -8,15 +8,17 @@ import org.slf4j.LoggerFactory;
 
 /** The open connections of a node. It runs their timeouts, and limits the rate at which they can fill the log. */
 final class ConnectionSet {
-    private static final int MAX_CONNECTION_COUNT = 16_384;
+
     private static final int MAX_WARNINGS_PER_TICK = 5;
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionSet.class);
 
     private final NodeLoop loop;
+    private final int maxConnectionCount;
     private final Set<Connection> connections = new HashSet<>();
     private int warningCount;
 
-    ConnectionSet(NodeLoop loop) {
+    ConnectionSet(NodeLoop loop, int maxConnectionCount) {
+        this.maxConnectionCount = maxConnectionCount;
         this.loop = loop;
     }
 
@@ -33,7 +35,7 @@ final class ConnectionSet {
     }
 
     boolean isFull() {
-        return connections.size() >= MAX_CONNECTION_COUNT;
+        return connections.size() >= maxConnectionCount;
     }
 
     /** Logs {@code message}, which may quote the remote side, on one line. */

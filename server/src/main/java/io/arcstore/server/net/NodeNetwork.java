@@ -3,10 +3,10 @@ package io.arcstore.server.net;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
+import io.arcstore.node.MemoryBudget;
 import io.arcstore.node.NodeEndpoint;
+import io.arcstore.node.port.RequestHandler;
 import io.arcstore.node.port.Transport;
-import io.arcstore.protocol.Request;
-import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
@@ -31,16 +31,13 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets of a node: one port for clients and peers, and the connections that the node opens. */
 public final class NodeNetwork {
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** Each budget admits at least one frame of the largest size. */
-    private static final long MIN_BUDGET_BYTES = 32 << 20;
+
     /** Without it, the kernel takes megabytes for a client that has stopped reading. Bytes in flight do not count. */
     private static final long MAX_CLIENT_SOCKET_UNSENT_BYTES = 512 << 10;
 
@@ -53,23 +50,21 @@ public final class NodeNetwork {
     private final ClientSession.Shared clients;
     private @Nullable NodeEndpoint node;
 
-    /** A 16th of the heap bounds each of: unanswered requests, unsent responses and unsent peer frames. */
-    public NodeNetwork(
-            NodeConfiguration configuration, NodeLoop loop, BiConsumer<Request, Consumer<Response>> requestHandler) {
-        long limitBytes = Math.max(configuration.heapBytes() / 16, MIN_BUDGET_BYTES);
+    public NodeNetwork(NodeConfiguration configuration, NodeLoop loop, RequestHandler requestHandler) {
+        MemoryBudget memory = MemoryBudget.ofHeap(configuration.heapBytes());
         this.loop = loop;
         self = configuration.member();
         credentials = configuration.credentials();
-        connections = new ConnectionSet(loop);
-        transport = new PeerTransport(self, connections, credentials, new ByteBudget(limitBytes), this::getNode);
+        connections = new ConnectionSet(loop, memory.getConnectionCount());
+        transport = new PeerTransport(self, connections, credentials, memory.getFrameBytes(), this::getNode);
         ProcessMetrics metrics = new ProcessMetrics(credentials.tls());
         httpHandlerFactory = () -> new NodeHttpHandler(getNode(), credentials, metrics, configuration.dataDirectory());
         clients = new ClientSession.Shared(
                 loop,
                 request -> getNode().onRequestRefused(request),
-                new RequestBudget(limitBytes),
+                new RequestBudget(memory.getRequestBytes()),
                 new RequestScheduler(loop),
-                new ByteBudget(limitBytes),
+                new ByteBudget(memory.getFrameBytes()),
                 metrics,
                 requestHandler);
     }

@@ -1,5 +1,6 @@
 package io.arcstore.server.net;
 
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.HelloReply;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * connection. If both dial at once, both send on the connection that the lower id opened, and the other one stays idle.
  * So one connection carries both directions, and TCP acknowledgements ride on replies.
  */
-final class PeerLink {
+final class PeerLink implements ReplyChannel {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MAX_UNSENT_BYTES = 32 << 20;
@@ -42,12 +43,22 @@ final class PeerLink {
         if (inbound == null && outbound == null && System.nanoTime() - lastCloseNanos >= backoffNanos) {
             outbound = transport.dial(peerId, isBulk, new HandshakeSession());
         }
-        Connection connection =
-                inbound == null || (isOutboundPreferred && isOutboundEstablished()) ? outbound : inbound;
+        Connection connection = findSendingConnection();
         long limitBytes = transport.getOutputBudget().isExhausted() ? GUARANTEED_UNSENT_BYTES : MAX_UNSENT_BYTES;
         if (connection != null && connection.getUnsentBytes() < limitBytes) {
             connection.send(output -> Frames.writeFrame(Frames.PEER, frame, output));
         }
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        Connection connection = findSendingConnection();
+        return !transport.getOutputBudget().isExhausted()
+                && (connection == null || connection.getUnsentBytes() < GUARANTEED_UNSENT_BYTES);
+    }
+
+    private @Nullable Connection findSendingConnection() {
+        return inbound == null || (isOutboundPreferred && isOutboundEstablished()) ? outbound : inbound;
     }
 
     /** The peer dials only when it has no connection, so any earlier established one is dead or about to be idle. */
@@ -127,6 +138,7 @@ final class PeerLink {
 
     private final class FrameSession implements Session {
         private final Connection connection;
+        private int largeFrameBytes;
 
         FrameSession(Connection connection) {
             this.connection = connection;
@@ -142,14 +154,29 @@ final class PeerLink {
             return true;
         }
 
+        /** A frame that finds the input budget exhausted is lost, and its protocol sends it again. */
+        @Override
+        public boolean admitLargeFrame(int length, ByteBuf prefix) {
+            boolean isAdmitted = !transport.getInputBudget().isExhausted();
+            setLargeFrameBytes(isAdmitted ? length : 0);
+            return isAdmitted;
+        }
+
+        private void setLargeFrameBytes(int byteCount) {
+            transport.getInputBudget().addHeapBytes(byteCount - largeFrameBytes);
+            largeFrameBytes = byteCount;
+        }
+
         @Override
         public void onFrame(ByteBuf body) {
             isUsed = true;
+            setLargeFrameBytes(0);
             transport.deliverFrame(peerId, Frames.PEER.readWhole(body));
         }
 
         @Override
         public void onClosed() {
+            setLargeFrameBytes(0);
             if (connection.equals(inbound)) {
                 inbound = null;
             } else {

@@ -3,9 +3,12 @@ package io.arcstore.server.net;
 import io.arcstore.client.Addresses;
 import io.arcstore.model.Member;
 import io.arcstore.node.NodeEndpoint;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.Transport;
+import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.server.security.NodeCredentials;
@@ -28,7 +31,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Transport} over TCP. Snapshot chunks have a connection of their own, so probes never queue behind them. */
+/** The {@link Transport} over TCP. Snapshot chunks and large results have a connection of their own, so probes never queue behind them. */
 final class PeerTransport implements Transport {
     /** Shorter than the first retransmission of a SYN, so that a new attempt follows the end of a partition soon. */
     private static final int CONNECT_TIMEOUT_MILLIS = 900;
@@ -38,12 +41,15 @@ final class PeerTransport implements Transport {
     /** A connection without frames is closed after one to two of these intervals. Heartbeats keep those of shared arcs open. */
     private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final int MIN_BULK_RESULT_BYTES = 512 << 10;
+
     private final String nodeId;
     private final NodeLoop loop;
     private final ConnectionSet connections;
     private final String ownAddress;
     private final NodeCredentials credentials;
     private final ByteBudget outputBudget;
+    private final ByteBudget inputBudget;
     private final Supplier<NodeEndpoint> node;
     private final Map<String, String> memberAddresses = new HashMap<>();
     private final Map<String, String> announcedAddresses = new ConcurrentHashMap<>();
@@ -54,14 +60,15 @@ final class PeerTransport implements Transport {
             Member self,
             ConnectionSet connections,
             NodeCredentials credentials,
-            ByteBudget outputBudget,
+            long frameLimitBytes,
             Supplier<NodeEndpoint> node) {
         this.nodeId = self.id();
         this.ownAddress = self.address();
         this.loop = connections.getLoop();
         this.connections = connections;
         this.credentials = credentials;
-        this.outputBudget = outputBudget;
+        this.outputBudget = new ByteBudget(frameLimitBytes);
+        this.inputBudget = new ByteBudget(frameLimitBytes);
         this.node = node;
     }
 
@@ -78,19 +85,24 @@ final class PeerTransport implements Transport {
 
     @Override
     public void send(String peerId, PeerFrame frame) {
-        if (!hasSnapshotChunk(frame)) {
+        if (!hasBulkMessage(frame)) {
             getLink(peerId, false).send(frame);
             return;
         }
-        List<PeerMessage> chunks = new ArrayList<>();
+        List<PeerMessage> bulkMessages = new ArrayList<>();
         List<PeerMessage> others = new ArrayList<>();
         for (PeerMessage message : frame.messages()) {
-            (message instanceof PeerMessage.SnapshotChunk ? chunks : others).add(message);
+            (isBulk(message) ? bulkMessages : others).add(message);
         }
         if (!others.isEmpty()) {
             getLink(peerId, false).send(replaceMessages(frame, others));
         }
-        getLink(peerId, true).send(replaceMessages(frame, chunks));
+        getLink(peerId, true).send(replaceMessages(frame, bulkMessages));
+    }
+
+    @Override
+    public ReplyChannel getReplyChannel(String peerId) {
+        return getLink(peerId, true);
     }
 
     void acceptInbound(Hello.Peer hello, Connection connection, Channel channel) {
@@ -138,6 +150,10 @@ final class PeerTransport implements Transport {
 
     ByteBudget getOutputBudget() {
         return outputBudget;
+    }
+
+    ByteBudget getInputBudget() {
+        return inputBudget;
     }
 
     void deliverFrame(String peerId, PeerFrame frame) {
@@ -189,9 +205,16 @@ final class PeerTransport implements Transport {
         return link;
     }
 
-    private static boolean hasSnapshotChunk(PeerFrame frame) {
+    private static boolean isBulk(PeerMessage message) {
+        return message instanceof PeerMessage.SnapshotChunk
+                || (message instanceof PeerMessage.CallReply reply
+                        && reply.response() instanceof Response.PieceResult result
+                        && ScanExecutor.sumReplyBytes(result.results()) >= MIN_BULK_RESULT_BYTES);
+    }
+
+    private static boolean hasBulkMessage(PeerFrame frame) {
         for (PeerMessage message : frame.messages()) {
-            if (message instanceof PeerMessage.SnapshotChunk) {
+            if (isBulk(message)) {
                 return true;
             }
         }

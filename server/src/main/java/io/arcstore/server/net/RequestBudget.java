@@ -13,6 +13,9 @@ final class RequestBudget {
     /** Added to the size of each request, for its objects. It also bounds the number of requests. */
     static final int REQUEST_OVERHEAD_BYTES = 1024;
 
+    /** The heap of one decoded scan or mutation beyond its encoding. The overhead of a request covers the first few. */
+    private static final int ELEMENT_OVERHEAD_BYTES = 128;
+
     private static final int PERIOD_TICKS = Connection.TRANSFER_TIMEOUT_TICKS;
 
     /** In the reserved quarter, a connection may hold the free bytes divided by this, so some always remain. */
@@ -52,15 +55,22 @@ final class RequestBudget {
         private Reservation(Account account, Period period, long byteCount) {
             this.account = account;
             this.period = period;
-            this.byteCount = byteCount;
-            account.usedBytes += byteCount;
-            period.usedBytes += byteCount;
+            addBytes(byteCount);
+        }
+
+        /** Adds the objects of a request that was decoded to {@code elementCount} scans or mutations. */
+        void addElements(int elementCount) {
+            addBytes(Math.max(0, (long) elementCount * ELEMENT_OVERHEAD_BYTES - REQUEST_OVERHEAD_BYTES));
         }
 
         void release() {
-            account.usedBytes -= byteCount;
-            period.usedBytes -= byteCount;
-            byteCount = 0;
+            addBytes(-byteCount);
+        }
+
+        private void addBytes(long delta) {
+            byteCount += delta;
+            account.usedBytes += delta;
+            period.usedBytes += delta;
         }
     }
 

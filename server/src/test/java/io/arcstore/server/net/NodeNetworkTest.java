@@ -204,7 +204,7 @@ class NodeNetworkTest {
         for (int index = 0; index < readCount; index++) {
             Response response = readFrame(stalled, Frames.RESPONSE).response();
             if (!(response instanceof Response.ReadResult)) {
-                assertThat(response).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+                assertThat(response).extracting("code").isIn(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE);
                 refusalCount++;
             }
         }

@@ -64,7 +64,7 @@ class PeerTransportTest {
                     List.of(),
                     new NodeCredentials(TestNode.TOKEN, null),
                     256 << 20);
-            NodeNetwork network = new NodeNetwork(configuration, loop, (_, _) -> {});
+            NodeNetwork network = new NodeNetwork(configuration, loop, (_, _, _) -> {});
             NodeEndpoint node = (NodeEndpoint) Proxy.newProxyInstance(
                     getClass().getClassLoader(),
                     new Class<?>[] {NodeEndpoint.class},

@@ -1,0 +1,58 @@
+package io.arcstore.node.read;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.node.MemoryBudget;
+import io.arcstore.node.port.ReplyChannel;
+import io.arcstore.protocol.Scheduler;
+import java.util.function.Consumer;
+
+/**
+ * The memory for results under construction. The size of a result is unknown before its scan, so a read first reserves
+ * the small size. If the result outgrows a reservation, the read discards it, releases the reservation and repeats the
+ * scan with the medium size, or with the most that it can need. Small reservations have a limit of their own, so they
+ * never wait for larger ones.
+ *
+ * <p>No read waits for an instance in which it holds a reservation. Coordinators have their own instance, and wait only
+ * for those of scans, which wait only for the store. So no cycle of waits exists, on one node or across nodes.
+ */
+public final class ReadMemory {
+    private static final int MEDIUM_TO_SMALL_RATIO = 8;
+
+    private final long smallBytes;
+    private final ReservationQueue smallQueue;
+    private final ReservationQueue largeQueue;
+
+    /** A read that needs memory. */
+    public interface Requester {
+        ReplyChannel getChannel();
+
+        /** Ends the read. {@code reason} fits between the names of a node and an arc. Clients retry after UNAVAILABLE. */
+        void onRefused(ErrorCode code, String reason);
+    }
+
+    public ReadMemory(Scheduler scheduler, MemoryBudget budget) {
+        this.smallBytes = budget.smallReplyBytes();
+        this.smallQueue = new ReservationQueue(scheduler, budget.getSmallReadBytes(), false);
+        this.largeQueue = new ReservationQueue(scheduler, budget.getLargeReadBytes(), true);
+    }
+
+    public long getSmallBytes() {
+        return smallBytes;
+    }
+
+    public long getMediumBytes() {
+        return MEDIUM_TO_SMALL_RATIO * smallBytes;
+    }
+
+    /**
+     * Either refuses {@code requester} or passes {@code onGranted} the action that releases the reservation, possibly at
+     * once.
+     *
+     * @param isContinuation whether the read has already waited for memory, here or on its coordinator
+     */
+    public void reserveBytes(
+            long byteCount, boolean isContinuation, Requester requester, Consumer<Runnable> onGranted) {
+        (byteCount <= smallBytes ? smallQueue : largeQueue)
+                .reserveBytes(byteCount, isContinuation, requester, onGranted);
+    }
+}
