@@ -46,13 +46,12 @@ public final class TestCluster implements AutoCloseable {
     private static TestCluster startOnPorts(Path directory, PortRange ports, int nodeCount, String... options)
             throws IOException {
         TestCluster cluster = new TestCluster(directory, ports);
-        List<String> arguments = new ArrayList<>(List.of(
-                "cluster",
-                "start",
-                "--nodes=" + nodeCount,
-                "--base-port=" + cluster.ports.getPort(0),
-                "--memory=768m"));
+        List<String> arguments = new ArrayList<>(
+                List.of("cluster", "start", "--nodes=" + nodeCount, "--base-port=" + cluster.ports.getPort(0)));
         arguments.addAll(List.of(options));
+        if (arguments.stream().noneMatch(argument -> argument.startsWith("--memory"))) {
+            arguments.add("--memory=768m");
+        }
         CommandResult result = cluster.run(arguments.toArray(String[]::new));
         if (result.exitCode() != 0) {
             cluster.close();
