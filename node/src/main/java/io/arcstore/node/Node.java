@@ -36,6 +36,7 @@ import io.arcstore.node.store.SharedLog;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.topology.ControllerGateway;
 import io.arcstore.node.topology.TopologyService;
+import io.arcstore.node.wal.Checkpointer;
 import io.arcstore.node.write.WriteService;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
@@ -65,6 +66,7 @@ import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.protocol.SurveyRequest;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +84,7 @@ public final class Node implements NodeEndpoint {
     private final NodeContext context;
     private final ActivityTimer activity;
     private final ReplicaSet replicas;
+    private final Checkpointer checkpointer;
     private final LeadershipAudit audit;
     private final ReadLatencyMonitor readLatency;
     private final LogRetention logRetention;
@@ -129,6 +132,8 @@ public final class Node implements NodeEndpoint {
                 peers,
                 calls);
         replicas = new ReplicaSet(context, new Environment());
+        checkpointer = new Checkpointer(
+                context.log(), ports.log(), store, replicas, scheduler::getNanos, options.checkpointBytes());
         audit = new LeadershipAudit(context, replicas);
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
         snapshotSender = new SnapshotSender(context, replicas, readLatency);
@@ -256,7 +261,7 @@ public final class Node implements NodeEndpoint {
         if (isRunning) {
             sendHeartbeats();
         }
-        awaitHandover(context.getNanos() + STOP_TIMEOUT_NANOS, onStopped);
+        awaitStopStep(this::isHandedOver, () -> awaitStopStep(checkpointer::pollFinalCheckpoint, onStopped));
     }
 
     /** Runs {@code listener} after each later adoption of a topology. */
@@ -334,6 +339,7 @@ public final class Node implements NodeEndpoint {
 
         sendHeartbeats();
         replicas.runMaintenance();
+        checkpointer.runMaintenance();
         logRetention.trimLogs();
         resultEviction.runMaintenance();
         snapshotSender.closeIdleTransfers();
@@ -363,14 +369,22 @@ public final class Node implements NodeEndpoint {
         context.outbox().flush();
     }
 
-    private void awaitHandover(long deadlineNanos, Runnable onStopped) {
-        boolean isLeading = replicas.getAll().stream()
-                .anyMatch(replica -> replica.getRaft().isLeader()
+    private boolean isHandedOver() {
+        return replicas.getAll().stream()
+                .noneMatch(replica -> replica.getRaft().isLeader()
                         && replica.getRaft().getFollowerIds().stream().anyMatch(context.peers()::isStaying));
-        if (isLeading && context.getNanos() - deadlineNanos < 0) {
-            context.scheduler().schedule(STOP_POLL_NANOS, () -> awaitHandover(deadlineNanos, onStopped));
+    }
+
+    /** Runs {@code nextStep} once {@code isComplete} holds, or after the timeout. No promise depends on a step of a stop. */
+    private void awaitStopStep(BooleanSupplier isComplete, Runnable nextStep) {
+        pollUntil(isComplete, context.getNanos() + STOP_TIMEOUT_NANOS, nextStep);
+    }
+
+    private void pollUntil(BooleanSupplier condition, long deadlineNanos, Runnable task) {
+        if (condition.getAsBoolean() || context.getNanos() - deadlineNanos >= 0) {
+            task.run();
         } else {
-            onStopped.run();
+            context.scheduler().schedule(STOP_POLL_NANOS, () -> pollUntil(condition, deadlineNanos, task));
         }
     }
 

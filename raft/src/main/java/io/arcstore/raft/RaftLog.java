@@ -6,11 +6,12 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one replica after a base index, all in memory. Entries up to the base are committed and applied.
- * Disk is read only at startup, when {@link #replay} rebuilds the log.
+ * The entries of one replica after a base index. Entries up to the base are committed and applied. All entries are in
+ * memory, except those that {@link #unloadCommands} left on disk during startup.
  */
 public final class RaftLog {
     /** The term reported for an index that the log does not hold. */
@@ -32,8 +33,7 @@ public final class RaftLog {
     private long commitIndex;
     private long currentTerm;
 
-    /** During startup, the entries up to this index may have lost their commands. */
-    private long discardedIndex;
+    private @Nullable UnloadedEntries unloaded;
 
     public long getBaseIndex() {
         return baseIndex;
@@ -64,10 +64,16 @@ public final class RaftLog {
         if (index < baseIndex || index > lastIndex) {
             return UNKNOWN_TERM;
         }
-        return index == baseIndex ? baseTerm : getEntry(index).term();
+        return index == baseIndex ? baseTerm : getSlotEntry(index).term();
     }
 
     public Entry getEntry(long index) {
+        Entry entry = getSlotEntry(index);
+        return unloaded != null && UnloadedEntries.isPlaceholder(entry) ? unloaded.readEntry(index) : entry;
+    }
+
+    /** Returns the entry or its placeholder, which has the same term and membership. */
+    private Entry getSlotEntry(long index) {
         if (index <= baseIndex || index > lastIndex) {
             throw new IllegalStateException(
                     "index " + index + " is outside the log (" + baseIndex + ", " + lastIndex + "]");
@@ -100,7 +106,7 @@ public final class RaftLog {
     public @Nullable Membership getMembership() {
         return membershipIndexes.isEmpty()
                 ? baseMembership
-                : getEntry(membershipIndexes.getLast()).membership();
+                : getSlotEntry(membershipIndexes.getLast()).membership();
     }
 
     /** Returns the index of the latest membership, or an index of the committed prefix if that is compacted. */
@@ -115,7 +121,7 @@ public final class RaftLog {
     public long findLastAffecting(long key, long afterIndex, int maxScannedEntries) {
         long oldestUnscannedIndex = Math.max(baseIndex, lastIndex - maxScannedEntries);
         for (long index = lastIndex; index > afterIndex; index--) {
-            if (index <= oldestUnscannedIndex || getEntry(index).affects(key)) {
+            if (index <= oldestUnscannedIndex || getSlotEntry(index).affects(key)) {
                 return index;
             }
         }
@@ -123,32 +129,81 @@ public final class RaftLog {
     }
 
     /** Adds a stored slice during startup. One that does not connect to the log starts it afresh. */
-    public void replay(LogSlice slice) {
+    public void replay(LogSlice slice, long appliedIndex) {
         observeTerm(slice.currentTerm());
         if (slice.isTermOnly()) {
             // The crash may have undone the deletion of an earlier replica of this arc. Its log must then stay,
             // because a split in it creates arcs that have acknowledged entries here.
             return;
         }
-        if (getTerm(slice.previousIndex()) != slice.previousTerm()) {
+        if (!mergeIfConnected(slice, appliedIndex)) {
             reset(slice.previousIndex(), slice.previousTerm());
+            merge(slice.previousIndex(), slice.entries());
         }
-        merge(slice.previousIndex(), slice.entries());
         commitIndex = Math.max(Math.min(commitIndex, lastIndex), slice.commitIndex());
     }
 
-    /**
-     * During startup, frees the commands up to {@code appliedIndex}, except for the last {@code retainedBytes} of them. Their
-     * terms stay until {@link #attachToState}, because a later slice that found no term would discard the whole log.
-     */
-    public void discardAppliedCommands(long appliedIndex, long retainedBytes) {
-        long endIndex = Math.min(appliedIndex, lastIndex);
-        discardedIndex = Math.max(discardedIndex, baseIndex);
-        while (discardedIndex < endIndex && getByteCount(discardedIndex, endIndex) > retainedBytes) {
-            Entry entry = getEntry(++discardedIndex);
-            entries[getSlot(discardedIndex)] =
-                    new Entry(entry.term(), entry.key(), Entry.NO_COMMAND, entry.membership());
+    /** A checkpoint may repeat entries that are already compacted here. Those are skipped. */
+    private boolean mergeIfConnected(LogSlice slice, long appliedIndex) {
+        List<Entry> newEntries = slice.entries();
+        long skippedCount = baseIndex <= appliedIndex ? Math.max(0, baseIndex - slice.previousIndex()) : 0;
+        if (skippedCount > newEntries.size()) {
+            return true;
         }
+        long previousIndex = slice.previousIndex() + skippedCount;
+        long previousTerm = skippedCount == 0
+                ? slice.previousTerm()
+                : newEntries.get((int) skippedCount - 1).term();
+        if (getTerm(previousIndex) != previousTerm) {
+            return false;
+        }
+        merge(previousIndex, newEntries.subList((int) skippedCount, newEntries.size()));
+        return true;
+    }
+
+    /** During startup, drops the committed entries up to {@code appliedIndex}, except for the last {@code retainedBytes} of them. */
+    public void compactReplayed(long appliedIndex, long retainedBytes) {
+        long endIndex = Math.min(appliedIndex, commitIndex);
+        while (baseIndex < endIndex && getByteCount(baseIndex, endIndex) > retainedBytes) {
+            compactTo(baseIndex + 1);
+        }
+    }
+
+    /**
+     * During startup, frees the commands of {@code slice}, which was just replayed. Until {@link #loadCommands}, each use of one
+     * passes {@code address} to {@code sliceReader}.
+     */
+    public void unloadCommands(LogSlice slice, long address, LongFunction<LogSlice> sliceReader) {
+        long firstIndex = Math.max(baseIndex, slice.previousIndex()) + 1;
+        if (unloaded == null) {
+            unloaded = new UnloadedEntries(firstIndex, sliceReader);
+        }
+        for (long index = Math.max(firstIndex, unloaded.getFirstIndex());
+                index <= slice.previousIndex() + slice.entries().size();
+                index++) {
+            Entry entry = getSlotEntry(index);
+            if (entry.command().length > 0) {
+                entries[getSlot(index)] = unloaded.addEntry(index, entry.term(), address);
+            }
+        }
+    }
+
+    /** Returns an upper bound of the bytes of the entries after {@code afterIndex} that are only on disk. */
+    public long getUnloadedBytes(long afterIndex) {
+        if (unloaded == null) {
+            return 0;
+        }
+        long startIndex = Math.max(afterIndex, unloaded.getFirstIndex() - 1);
+        long endIndex = Math.min(lastIndex, unloaded.getLastIndex());
+        return startIndex < endIndex ? getByteCount(startIndex, endIndex) : 0;
+    }
+
+    /** Reads the commands that are only on disk into memory. */
+    public void loadCommands() {
+        for (long index = baseIndex + 1; unloaded != null && index <= lastIndex; index++) {
+            entries[getSlot(index)] = getEntry(index);
+        }
+        unloaded = null;
     }
 
     /** Aligns the log with a state machine that has applied {@code index}. A log that lacks this entry is discarded. */
@@ -156,7 +211,6 @@ public final class RaftLog {
         if (getTerm(index) != term) {
             reset(index, term);
         }
-        compactTo(discardedIndex);
         baseMembership = membership;
         commitTo(index);
     }
@@ -188,7 +242,7 @@ public final class RaftLog {
     void merge(long previousIndex, List<Entry> newEntries) {
         long conflictIndex = findConflict(previousIndex, newEntries);
         while (conflictIndex != 0 && lastIndex >= conflictIndex) {
-            if (getEntry(lastIndex).membership() != null) {
+            if (getSlotEntry(lastIndex).membership() != null) {
                 membershipIndexes.removeLast();
             }
             entries[getSlot(lastIndex--)] = null;
@@ -208,7 +262,7 @@ public final class RaftLog {
     /** Drops the entries up to {@code index}, which must be applied. */
     void compactTo(long index) {
         while (baseIndex < index) {
-            Entry entry = getEntry(baseIndex + 1);
+            Entry entry = getSlotEntry(baseIndex + 1);
             if (entry.membership() != null) {
                 baseMembership = entry.membership();
                 membershipIndexes.removeFirst();
@@ -231,7 +285,7 @@ public final class RaftLog {
         baseTerm = term;
         lastIndex = index;
         commitIndex = 0;
-        discardedIndex = 0;
+        unloaded = null;
     }
 
     private long getByteOffset(long index) {

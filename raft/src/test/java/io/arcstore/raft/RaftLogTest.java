@@ -2,9 +2,9 @@ package io.arcstore.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RaftLogTest {
@@ -17,9 +17,7 @@ class RaftLogTest {
     void replayHoldsOnlyTheUnappliedCommandsAndTheRetainedOnes() {
         for (int previousIndex = 0; previousIndex < 100; previousIndex += 10) {
             replaySlice(previousIndex, 10, 1, 95);
-            assertThat(LongStream.rangeClosed(1, log.getLastIndex())
-                            .filter(index -> log.getEntry(index).command().length > 0))
-                    .hasSize(previousIndex < 90 ? 3 : 8);
+            assertThat(log.getLastIndex() - log.getBaseIndex()).isEqualTo(previousIndex < 90 ? 3 : 8);
         }
         log.attachToState(95, 1, MEMBERSHIP);
 
@@ -39,8 +37,9 @@ class RaftLogTest {
     }
 
     @Test
-    void conflictAmongDiscardedCommandsStillTruncatesTheLog() {
-        replaySlice(0, 100, 1, 95);
+    void conflictBelowTheAppliedIndexStillTruncatesTheLog() {
+        log.replay(createSlice(0, 100, 1, 20), 95);
+        log.compactReplayed(95, 0);
         replaySlice(20, 10, 2, 95);
         log.attachToState(95, 2, MEMBERSHIP);
 
@@ -48,9 +47,34 @@ class RaftLogTest {
         assertThat(log.getLastIndex()).isEqualTo(95);
     }
 
+    @Test
+    void unloadedCommandsAreReadFromTheSliceThatStoredThemLast() {
+        List<LogSlice> disk = new ArrayList<>(List.of(createSlice(0, 40, 1, 0), createSlice(30, 5, 2, 0)));
+        for (int address = 0; address < disk.size(); address++) {
+            log.replay(disk.get(address), 0);
+            log.unloadCommands(disk.get(address), address, stored -> disk.get((int) stored));
+        }
+        List<Entry> expected = new ArrayList<>(disk.get(0).entries().subList(0, 30));
+        expected.addAll(disk.get(1).entries());
+
+        assertThat(log.getUnloadedBytes(10)).isEqualTo(25L * ENTRY_BYTES);
+        assertThat(log.findLastAffecting(1, 0, 100)).isEqualTo(35);
+        assertThat(log.getSlice(0, Long.MAX_VALUE).entries()).isEqualTo(expected);
+        log.loadCommands();
+        disk.clear();
+        assertThat(log.getUnloadedBytes(0)).isZero();
+        assertThat(log.getSlice(0, Long.MAX_VALUE).entries()).isEqualTo(expected);
+    }
+
     private void replaySlice(long previousIndex, int entryCount, long term, long appliedIndex) {
-        List<Entry> entries = Collections.nCopies(entryCount, new Entry(term, 1, new byte[1000], null));
-        log.replay(new LogSlice(previousIndex, previousIndex == 0 ? 0 : 1, entries, 0, term));
-        log.discardAppliedCommands(appliedIndex, 3L * ENTRY_BYTES);
+        log.replay(createSlice(previousIndex, entryCount, term, previousIndex + entryCount), appliedIndex);
+        log.compactReplayed(appliedIndex, 3L * ENTRY_BYTES);
+    }
+
+    private static LogSlice createSlice(long previousIndex, int entryCount, long term, long commitIndex) {
+        List<Entry> entries = Stream.generate(() -> new Entry(term, 1, new byte[1000], null))
+                .limit(entryCount)
+                .toList();
+        return new LogSlice(previousIndex, previousIndex == 0 ? 0 : 1, entries, commitIndex, term);
     }
 }

@@ -31,7 +31,7 @@ final class ScriptedNode implements RaftHost {
         disk.addAll(content);
         pendingWrites.clear();
         RaftLog log = new RaftLog();
-        content.forEach(log::replay);
+        content.forEach(slice -> log.replay(slice, 1));
         if (initialMembership != null) {
             log.attachToState(1, 1, initialMembership);
         }

@@ -1,34 +1,52 @@
 package io.arcstore.storage;
 
+import io.arcstore.node.port.LogStore.ReplayListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The segment files of a log. A manifest names the first and the last live segment, so a missing one is always noticed.
  * A segment enters the manifest after its header is durable and before it holds a record. It leaves the manifest before
  * it is recycled. So a crash at any step leaves only files outside the manifest, whose contents do not matter.
+ *
+ * <p>A lost manifest is rebuilt from the file names. That may add released segments, which hold only older records.
  */
 final class SegmentFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
+    private static final int SEQUENCE_DIGITS = 16;
     private static final String MANIFEST_FILE = "manifest";
     private static final String MANIFEST_FORMAT = "arcstore-log-manifest 1";
     private static final int MAX_RECYCLED_SEGMENTS = 6;
+    private static final long UNKNOWN_OFFSET = -1;
+
+    /** An address is the index of a segment among the replayed ones, followed by this many bits of file offset. */
+    private static final int OFFSET_BITS = 40;
 
     private final Path directory;
     private final ChannelOpener channelOpener;
     private final Consumer<Path> fileDeleter;
     private final Deque<Path> recycledFiles = new ArrayDeque<>();
+    private final Map<Long, SegmentReader> openReaders = new HashMap<>();
     private final ByteBuffer writeBuffer = SegmentWriter.allocateBuffer();
     private final SecureRandom saltGenerator = new SecureRandom();
     private long firstSequence = 1;
@@ -39,33 +57,44 @@ final class SegmentFiles {
         FileChannel openChannel(Path file) throws IOException;
     }
 
+    private record AddressTranslator(long segmentAddress, ReplayListener target) implements ReplayListener {
+        @Override
+        public void onRecord(long address, byte[] record) {
+            target.onRecord(segmentAddress + address, record);
+        }
+
+        @Override
+        public void onRecordsLost(String description) {
+            target.onRecordsLost(description);
+        }
+    }
+
     /** {@code fileDeleter} gets the files that are not recycled. Their names are never used again, so it may defer its work. */
     SegmentFiles(Path directory, ChannelOpener channelOpener, Consumer<Path> fileDeleter) throws IOException {
         this.directory = directory;
         this.channelOpener = channelOpener;
         this.fileDeleter = fileDeleter;
         DurableFiles.createDirectories(directory);
-        boolean hasManifest = hasManifest(directory);
-        if (hasManifest) {
-            readManifest();
-        }
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]".repeat(16) + ".segment")) {
-            for (Path file : files) {
-                if (!hasManifest) {
-                    throw new CorruptDataException("log segment " + file + " exists, but the manifest is missing");
-                }
-                if (file.compareTo(getFile(firstSequence)) < 0) {
-                    recycleFile(file);
-                }
+        NavigableSet<Long> sequences = listSequences(directory);
+        if (!readManifest()) {
+            if (!sequences.isEmpty()) {
+                LOGGER.warn("Rebuilt the damaged or missing manifest of the log in {}", directory);
+                firstSequence = sequences.first();
+                lastSequence = sequences.last();
             }
-        }
-        if (!hasManifest) {
             writeManifest();
+        }
+        for (long sequence : sequences) {
+            if (sequence < firstSequence || sequence > lastSequence) {
+                Files.delete(getFile(sequence));
+            }
         }
     }
 
-    static boolean hasManifest(Path directory) {
-        return Files.exists(directory.resolve(MANIFEST_FILE));
+    /** Returns whether {@code directory} has a manifest, or segments from which to rebuild it. */
+    static boolean hasManifest(Path directory) throws IOException {
+        return Files.exists(directory.resolve(MANIFEST_FILE))
+                || (Files.exists(directory) && !listSequences(directory).isEmpty());
     }
 
     static FileChannel openChannel(Path file) throws IOException {
@@ -76,24 +105,57 @@ final class SegmentFiles {
         return lastSequence;
     }
 
+    long sumLiveBytes() {
+        return LongStream.rangeClosed(firstSequence, lastSequence)
+                .map(sequence -> getFile(sequence).toFile().length())
+                .sum();
+    }
+
     /** Passes on every record, makes all of them durable, and returns the end offset of the last segment. */
-    long replaySegments(Consumer<byte[]> consumer) throws IOException {
-        long endOffset = 0;
+    long replaySegments(ReplayListener listener) throws IOException {
+        long endOffset = UNKNOWN_OFFSET;
         for (long sequence = firstSequence; sequence <= lastSequence; sequence++) {
-            try (SegmentReader reader = new SegmentReader(getFile(sequence), sequence)) {
-                if (sequence > firstSequence && endOffset != reader.getPreviousEndOffset()) {
-                    throw new CorruptDataException("log segment " + getFile(sequence - 1) + " is damaged at offset "
-                            + endOffset + "; expected records up to offset " + reader.getPreviousEndOffset());
+            try (SegmentReader reader = SegmentReader.openIfValid(getFile(sequence), sequence)) {
+                if (reader == null) {
+                    listener.onRecordsLost(describeMissingSegment(sequence));
+                    endOffset = UNKNOWN_OFFSET;
+                    continue;
                 }
-                endOffset = reader.replayGroups(consumer);
+                if (endOffset != UNKNOWN_OFFSET && endOffset != reader.header.previousEndOffset()) {
+                    listener.onRecordsLost("log segment " + getFile(sequence - 1) + " is damaged at offset " + endOffset
+                            + "; expected records up to offset " + reader.header.previousEndOffset());
+                }
+                endOffset =
+                        reader.replayGroups(new AddressTranslator((sequence - firstSequence) << OFFSET_BITS, listener));
                 if (sequence == lastSequence) {
-                    reader.verifyTail(endOffset);
                     // After a process crash the last group can be readable and yet only in the page cache.
                     DurableFiles.syncPath(getFile(sequence));
                 }
             }
         }
         return endOffset;
+    }
+
+    /** Returns the record that {@link #replaySegments} passed on with {@code address}. No segment has been released since. */
+    byte[] readRecord(long address) throws IOException {
+        long sequence = firstSequence + (address >>> OFFSET_BITS);
+        SegmentReader reader = openReaders.get(sequence);
+        if (reader == null) {
+            reader = SegmentReader.openIfValid(getFile(sequence), sequence);
+            if (reader == null) {
+                throw new IOException(describeMissingSegment(sequence));
+            }
+            openReaders.put(sequence, reader);
+        }
+        return reader.readRecord(address & ((1L << OFFSET_BITS) - 1));
+    }
+
+    /** Closes the files that {@link #readRecord} has opened. */
+    void closeReaders() throws IOException {
+        for (SegmentReader reader : openReaders.values()) {
+            reader.close();
+        }
+        openReaders.clear();
     }
 
     /** Adds a segment after the last one, whose groups end at {@code previousEndOffset}. */
@@ -104,7 +166,8 @@ final class SegmentFiles {
         }
         FileChannel channel = channelOpener.openChannel(file);
         try {
-            var header = new SegmentFormat.Header(lastSequence + 1, saltGenerator.nextLong(), previousEndOffset);
+            var header = new SegmentHeader(
+                    SegmentFormat.VERSION, lastSequence + 1, saltGenerator.nextLong(), previousEndOffset);
             SegmentWriter writer = new SegmentWriter(channel, header, writeBuffer);
             DurableFiles.syncPath(directory);
             lastSequence++;
@@ -128,6 +191,25 @@ final class SegmentFiles {
         }
     }
 
+    void deleteRecycledFiles() {
+        recycledFiles.forEach(fileDeleter);
+        recycledFiles.clear();
+    }
+
+    private static NavigableSet<Long> listSequences(Path directory) throws IOException {
+        NavigableSet<Long> sequences = new TreeSet<>();
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(directory, "[0-9]".repeat(SEQUENCE_DIGITS) + ".segment")) {
+            files.forEach(file ->
+                    sequences.add(Long.parseLong(file.getFileName().toString().substring(0, SEQUENCE_DIGITS))));
+        }
+        return sequences;
+    }
+
+    private String describeMissingSegment(long sequence) {
+        return "log segment " + getFile(sequence) + " is missing or has no valid header";
+    }
+
     private void recycleFile(Path file) {
         if (recycledFiles.size() < MAX_RECYCLED_SEGMENTS) {
             recycledFiles.add(file);
@@ -140,8 +222,14 @@ final class SegmentFiles {
         return directory.resolve(String.format(Locale.ROOT, "%016d.segment", sequence));
     }
 
-    private void readManifest() throws IOException {
-        List<String> lines = DurableFiles.readLines(directory.resolve(MANIFEST_FILE));
+    /** Returns false if the manifest is missing or damaged. */
+    private boolean readManifest() throws IOException {
+        List<String> lines;
+        try {
+            lines = DurableFiles.readLines(directory.resolve(MANIFEST_FILE));
+        } catch (NoSuchFileException | CorruptDataException exception) {
+            return false;
+        }
         if (!lines.getFirst().equals(MANIFEST_FORMAT)) {
             throw new IOException("the log in " + directory + " has the format '" + lines.getFirst() + "'; expected '"
                     + MANIFEST_FORMAT + "'");
@@ -150,6 +238,7 @@ final class SegmentFiles {
         lastSequence = Long.parseLong(lines.get(2));
         // After a process crash the manifest can be readable and yet not durable.
         DurableFiles.syncPath(directory);
+        return true;
     }
 
     private void writeManifest() throws IOException {

@@ -1,91 +1,95 @@
 package io.arcstore.storage;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * The layout of one log segment, described in docs/formats.md: a header block, then commit groups that each start a
- * block. Every checksum covers the random salt of the segment and the offset, so neither the old contents of a recycled
- * file nor the bytes of a document can pass for a group or a record. It is not thread-safe.
+ * The blocks of a log segment, described in docs/formats.md: two copies of the header, then stripes of data blocks that
+ * each end with a parity block. A checksum covers the salt of the segment and the index of the block, so neither the old
+ * content of a recycled file nor a misdirected write is valid. It is not thread-safe.
  */
 final class SegmentFormat {
-    static final int BLOCK_BYTES = 4096;
-    static final int GROUP_HEADER_BYTES = 20;
-    static final int RECORD_HEADER_BYTES = 8;
+    static final int VERSION = 2;
     static final int MAX_RECORD_BYTES = 64 << 20;
+    static final int BLOCK_BYTES = 4096;
+    static final int HEADER_BLOCKS = 2;
+    static final int STRIPE_BLOCKS = 16;
 
-    private static final long MAGIC = 0x4152_4353_4c4f_470aL; // "ARCSLOG\n"
-    private static final int VERSION = 1;
-    private static final int CHECKED_HEADER_BYTES = 36;
-    private static final byte[] NO_BYTES = {};
+    // Offsets in a block. It starts with the checksum, and parity covers the body.
+    private static final int KIND_OFFSET = 4;
+    private static final int BODY_OFFSET = 8;
+    static final int GROUP_START_OFFSET = BODY_OFFSET;
+    static final int GROUP_LENGTH_OFFSET = 12;
+    static final int FILE_BLOCKS_OFFSET = 20;
+    static final int PAYLOAD_OFFSET = 24;
+    static final int PAYLOAD_BYTES = BLOCK_BYTES - PAYLOAD_OFFSET;
+
+    /** The tag is stored. */
+    enum BlockKind {
+        /** Damaged or never written. */
+        INVALID(0),
+        /** A part of a commit group. */
+        DATA(1),
+        /** The XOR of the data blocks of a stripe. */
+        PARITY(2),
+        /** Follows the last durable group, and holds the XOR of the data blocks before it in its stripe. */
+        COMMIT(3);
+
+        private final int tag;
+
+        BlockKind(int tag) {
+            this.tag = tag;
+        }
+    }
 
     private final long salt;
     private final CRC32C checksum = new CRC32C();
-    private final ByteBuffer checksumPrefix = ByteBuffer.allocate(3 * Long.BYTES);
-
-    /** @param previousEndOffset the offset after the last group of the preceding segment */
-    record Header(long sequence, long salt, long previousEndOffset) {
-        void encode(ByteBuffer target) {
-            ByteBuffer fields = ByteBuffer.allocate(CHECKED_HEADER_BYTES);
-            fields.putLong(MAGIC)
-                    .putInt(VERSION)
-                    .putLong(sequence)
-                    .putLong(salt)
-                    .putLong(previousEndOffset);
-            target.put(fields.array()).putInt(computeHeaderChecksum(fields));
-        }
-
-        static Header decode(ByteBuffer block, Path file) throws IOException {
-            if (block.getLong(0) != MAGIC || block.getInt(CHECKED_HEADER_BYTES) != computeHeaderChecksum(block)) {
-                throw new CorruptDataException("log segment " + file + " has a damaged header");
-            }
-            int version = block.position(Long.BYTES).getInt();
-            if (version != VERSION) {
-                throw new IOException(
-                        "log segment " + file + " has format version " + version + "; expected " + VERSION);
-            }
-            return new Header(block.getLong(), block.getLong(), block.getLong());
-        }
-
-        private static int computeHeaderChecksum(ByteBuffer header) {
-            CRC32C checksum = new CRC32C();
-            checksum.update(header.slice(0, CHECKED_HEADER_BYTES));
-            return (int) checksum.getValue();
-        }
-    }
+    private final ByteBuffer checksumPrefix = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
 
     SegmentFormat(long salt) {
         this.salt = salt;
     }
 
-    static long alignToBlock(long offset) {
-        return Math.ceilDiv(offset, BLOCK_BYTES) * BLOCK_BYTES;
+    static long getOffset(int blockIndex) {
+        return (long) blockIndex * BLOCK_BYTES;
     }
 
-    void encodeGroupHeader(ByteBuffer target, long offset, long payloadBytes) {
-        target.putLong(salt).putLong(payloadBytes).putInt(computeChecksum(offset, payloadBytes, NO_BYTES));
+    static int getStripeStart(int blockIndex) {
+        return blockIndex - (blockIndex - HEADER_BLOCKS) % STRIPE_BLOCKS;
     }
 
-    /** Returns the payload length of the group at {@code offset}, or -1 if {@code header} is not a group header. */
-    long decodeGroupHeader(ByteBuffer header, long offset) {
-        if (header.getLong() != salt) {
-            return -1;
+    static boolean isParityIndex(int blockIndex) {
+        return blockIndex - getStripeStart(blockIndex) == STRIPE_BLOCKS - 1;
+    }
+
+    static int getNextDataIndex(int blockIndex) {
+        return blockIndex + (isParityIndex(blockIndex + 1) ? 2 : 1);
+    }
+
+    static void xorBody(byte[] target, byte[] block) {
+        for (int offset = BODY_OFFSET; offset < BLOCK_BYTES; offset++) {
+            target[offset] ^= block[offset];
         }
-        long payloadBytes = header.getLong();
-        return header.getInt() == computeChecksum(offset, payloadBytes, NO_BYTES) ? payloadBytes : -1;
     }
 
-    int computeChecksum(long offset, long length, byte[] bytes) {
+    /** Sets the kind and the checksum of {@code block}, a heap buffer whose body is complete. */
+    void sealBlock(ByteBuffer block, int blockIndex, BlockKind kind) {
+        block.putInt(KIND_OFFSET, kind.tag).putInt(0, computeChecksum(block, blockIndex));
+    }
+
+    BlockKind decodeKind(ByteBuffer block, int blockIndex) {
+        for (BlockKind kind : BlockKind.values()) {
+            if (kind.tag == block.getInt(KIND_OFFSET) && block.getInt(0) == computeChecksum(block, blockIndex)) {
+                return kind;
+            }
+        }
+        return BlockKind.INVALID;
+    }
+
+    private int computeChecksum(ByteBuffer block, int blockIndex) {
         checksum.reset();
-        checksum.update(checksumPrefix
-                .clear()
-                .putLong(salt)
-                .putLong(offset)
-                .putLong(length)
-                .array());
-        checksum.update(bytes);
+        checksum.update(checksumPrefix.clear().putLong(salt).putInt(blockIndex).array());
+        checksum.update(block.slice(KIND_OFFSET, BLOCK_BYTES - KIND_OFFSET));
         return (int) checksum.getValue();
     }
 }

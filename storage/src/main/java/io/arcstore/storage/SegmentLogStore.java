@@ -1,18 +1,29 @@
 package io.arcstore.storage;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.arcstore.node.port.LogStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shared log, in segment files. One writer thread commits everything appended since its last sync as one group, which
  * a replay yields whole or not at all. After a failed write or sync it writes nothing more and runs no callback. Each
- * start begins a new segment, so a torn tail is never overwritten. A marker is a count of records since this start.
+ * start begins a new segment, so a torn tail is never overwritten. So does each marker, so that all before it can be deleted.
  */
 public final class SegmentLogStore implements LogStore, AutoCloseable {
     /** A segment ends with the first group that reaches this offset. Starting the next one delays writes by four syncs. */
@@ -29,6 +40,10 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     private static final long MAX_SYNC_INTERVAL_NANOS = 2_000_000;
     private static final int RECORDS_PER_SECOND_AT_MAX_INTERVAL = 2000;
 
+    /** After this time without a group, the commit block of the last one is synced. */
+    private static final long COMMIT_BLOCK_SYNC_MILLIS = 100;
+
+    private final Path directory;
     private final long segmentBytes;
     private final CallbackDispatcher dispatcher;
     private final WorkerPool writer;
@@ -37,21 +52,25 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
 
     // Guarded by this. A commit task is queued whenever pendingGroup is not null.
     private @Nullable Group pendingGroup;
-    private long appendedRecordCount;
+    private long markerCount;
 
     // Owned by the writer thread after the replay.
     private final SegmentFiles files;
     private final BatchPacer pacer =
             new BatchPacer(MAX_SYNC_INTERVAL_NANOS, 0, RECORDS_PER_SECOND_AT_MAX_INTERVAL, System.nanoTime());
-    private final NavigableMap<Long, Long> sequenceByFirstMarker = new TreeMap<>();
+    private final Map<Long, Marker> markers = new HashMap<>();
+    private final AtomicLong writtenBytes = new AtomicLong();
     private @Nullable SegmentWriter segment;
-    private long committedRecordCount;
+    private boolean isIdleCheckScheduled;
 
     private record Group(List<ByteBuf> records, List<Runnable> callbacks) {}
+
+    private record Marker(long sequence, boolean isPurge) {}
 
     SegmentLogStore(
             Path directory, long segmentBytes, SegmentFiles.ChannelOpener channelOpener, CallbackDispatcher dispatcher)
             throws IOException {
+        this.directory = directory;
         this.segmentBytes = segmentBytes;
         this.dispatcher = dispatcher;
         deleter = new WorkerPool("arcstore-log-deleter", 1, dispatcher);
@@ -66,14 +85,27 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
                 directory, SEGMENT_BYTES, SegmentFiles::openChannel, new CallbackDispatcher(eventLoop, onFatalError));
     }
 
-    /** Throws {@link CorruptDataException}, possibly after some records, if durable records are damaged or missing. */
     @Override
-    public void replay(Consumer<byte[]> consumer) {
+    public void replay(ReplayListener listener) {
         if (segment != null) {
             throw new IllegalStateException("replay was already called");
         }
         try {
-            startSegment(files.replaySegments(consumer));
+            writtenBytes.set(files.sumLiveBytes());
+            segment = files.createSegment(files.replaySegments(listener));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    void replay(Consumer<byte[]> consumer) {
+        replay((_, record) -> consumer.accept(record));
+    }
+
+    @Override
+    public byte[] readRecord(long address) {
+        try {
+            return files.readRecord(address);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -88,29 +120,61 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             }
         }
         if (pendingGroup == null) {
-            pendingGroup = new Group(new ArrayList<>(), new ArrayList<>());
-            writer.submitTask(this::commitPendingGroup);
+            Group group = new Group(new ArrayList<>(), new ArrayList<>());
+            pendingGroup = group;
+            writer.submitTask(() -> commitGroup(group));
         }
         pendingGroup.records().addAll(records);
         pendingGroup.callbacks().add(onDurable);
-        appendedRecordCount += records.size();
     }
 
     @Override
-    public synchronized long createMarker() {
-        return appendedRecordCount;
+    public long getWrittenBytes() {
+        return writtenBytes.get();
     }
 
-    /** Deletes whole segments, and only after the records appended so far are durable. */
     @Override
-    public void deleteBefore(long marker) {
+    public synchronized long createMarker(boolean isPurge) {
+        closePendingGroup();
+        long marker = ++markerCount;
         writer.submitTask(() -> {
-            var firstRetained = sequenceByFirstMarker.floorEntry(marker);
-            if (firstRetained != null) {
-                files.releaseBefore(firstRetained.getValue());
-                sequenceByFirstMarker.headMap(firstRetained.getKey()).clear();
+            files.closeReaders();
+            if (isPurge) {
+                files.deleteRecycledFiles();
             }
+            startNextSegment();
+            markers.put(marker, new Marker(files.getLastSequence(), isPurge));
         });
+        return marker;
+    }
+
+    @Override
+    public void deleteBefore(long marker, Runnable onDeleted) {
+        writer.submitTask(() -> {
+            Marker removed = Objects.requireNonNull(markers.remove(marker), () -> "unknown marker " + marker);
+            files.releaseBefore(removed.sequence());
+            if (removed.isPurge()) {
+                files.deleteRecycledFiles();
+            }
+            deleter.submitTask(() -> dispatcher.dispatchCallback(onDeleted));
+        });
+    }
+
+    /** The file has no name, and the garbage collector frees it with the buffer. */
+    @Override
+    public LongBuffer mapTemporaryFile(int longCount) {
+        long byteCount = (long) longCount * Long.BYTES;
+        try (FileChannel channel =
+                FileChannel.open(directory.resolve("spill.tmp"), CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
+            // A write to a hole of a mapped file would kill the process if the disk were full.
+            ByteBuffer zeros = ByteBuffer.allocate(16 * SegmentFormat.BLOCK_BYTES);
+            while (channel.position() < byteCount) {
+                channel.write(zeros.clear());
+            }
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount).asLongBuffer();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     @Override
@@ -125,41 +189,63 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         dispatcher.stop();
         writer.close();
         deleter.close();
+        files.closeReaders();
         try (SegmentWriter lastSegment = segment) {
-            if (isHealthy && lastSegment != null && lastSegment.isAtGroupBoundary()) {
-                // An empty group proves that its predecessor was durable, so damage to that one is no torn tail.
-                lastSegment.commitGroup(List.of());
+            if (isHealthy && lastSegment != null) {
+                lastSegment.syncCommitBlock();
             }
         }
     }
 
-    private void commitPendingGroup() throws IOException {
+    private void commitGroup(Group group) throws IOException {
         LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
-        Group group = takePendingGroup();
-        SegmentWriter current = Objects.requireNonNull(segment, "append was called before replay");
+        closePendingGroup();
+        SegmentWriter current = getSegment();
         if (!group.records().isEmpty()) {
             pacer.recordBatch(System.nanoTime(), group.records().size());
+            long startOffset = current.getEndOffset();
             current.commitGroup(group.records().stream()
                     .map(record -> ByteBufUtil.getBytes(record, 0, record.readableBytes(), false))
                     .toList());
-            committedRecordCount += group.records().size();
+            writtenBytes.addAndGet(current.getEndOffset() - startOffset);
         }
         dispatcher.dispatchCallback(() -> group.callbacks().forEach(Runnable::run));
         if (current.getEndOffset() >= segmentBytes) {
-            segment = null;
-            current.close();
-            startSegment(current.getEndOffset());
+            startNextSegment();
+        } else if (!isIdleCheckScheduled) {
+            scheduleIdleCheck();
         }
     }
 
-    private synchronized Group takePendingGroup() {
-        Group group = Objects.requireNonNull(pendingGroup);
+    /** Makes later appends start another group. */
+    private synchronized void closePendingGroup() {
         pendingGroup = null;
-        return group;
     }
 
-    private void startSegment(long previousEndOffset) throws IOException {
-        segment = files.createSegment(previousEndOffset);
-        sequenceByFirstMarker.put(committedRecordCount, files.getLastSequence());
+    private void scheduleIdleCheck() {
+        isIdleCheckScheduled = true;
+        long expectedBytes = writtenBytes.get();
+        CompletableFuture.delayedExecutor(COMMIT_BLOCK_SYNC_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(() -> writer.submitTask(() -> syncIfIdle(expectedBytes)));
+    }
+
+    private void syncIfIdle(long expectedBytes) throws IOException {
+        if (writtenBytes.get() == expectedBytes) {
+            isIdleCheckScheduled = false;
+            getSegment().syncCommitBlock();
+        } else {
+            scheduleIdleCheck();
+        }
+    }
+
+    private void startNextSegment() throws IOException {
+        SegmentWriter previous = getSegment();
+        segment = null;
+        previous.close();
+        segment = files.createSegment(previous.getEndOffset());
+    }
+
+    private SegmentWriter getSegment() {
+        return Objects.requireNonNull(segment, "the log was used before replay");
     }
 }

@@ -1,113 +1,85 @@
 package io.arcstore.storage;
 
 import static io.arcstore.storage.SegmentFormat.BLOCK_BYTES;
-import static io.arcstore.storage.SegmentFormat.GROUP_HEADER_BYTES;
-import static io.arcstore.storage.SegmentFormat.RECORD_HEADER_BYTES;
 
+import io.arcstore.node.port.LogStore.ReplayListener;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one log segment. A group is written only after its predecessor is durable. So an invalid group is a torn tail if
- * no group header follows it, and corruption otherwise.
+ * Reads one log segment. A group is written only after its predecessor is durable. So an invalid group is a torn write if
+ * nothing later is in the file, and damage otherwise. The address of a record is its offset in the file.
  */
-final class SegmentReader implements AutoCloseable {
-    private final Path file;
-    private final Arena arena = Arena.ofConfined();
-    private final MemorySegment content;
-    private final SegmentFormat.Header header;
-    private final SegmentFormat format;
+abstract sealed class SegmentReader implements AutoCloseable permits SegmentReaderV1, SegmentReaderV2 {
+    final Path file;
+    final SegmentHeader header;
+    final long fileBytes;
+    private final FileChannel channel;
 
-    SegmentReader(Path file, long expectedSequence) throws IOException {
+    SegmentReader(Path file, SegmentHeader header) throws IOException {
         this.file = file;
-        if (!Files.exists(file) || Files.size(file) < BLOCK_BYTES) {
-            throw new CorruptDataException("log segment " + file + " is missing or has no header");
-        }
-        try (FileChannel channel = FileChannel.open(file)) {
-            content = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            header = SegmentFormat.Header.decode(getBuffer(0, BLOCK_BYTES), file);
-            if (header.sequence() != expectedSequence) {
-                throw new CorruptDataException("log segment " + file + " has the sequence number " + header.sequence()
-                        + "; expected " + expectedSequence);
-            }
-        } catch (IOException | RuntimeException exception) {
-            arena.close();
-            throw exception;
-        }
-        format = new SegmentFormat(header.salt());
+        this.header = header;
+        this.fileBytes = Files.size(file);
+        this.channel = FileChannel.open(file);
     }
 
-    long getPreviousEndOffset() {
-        return header.previousEndOffset();
+    /** Returns null if {@code file} is missing or has no intact header with {@code expectedSequence}. */
+    static @Nullable SegmentReader openIfValid(Path file, long expectedSequence) throws IOException {
+        SegmentHeader header = Files.exists(file) ? findHeader(file, expectedSequence) : null;
+        if (header == null) {
+            return null;
+        }
+        return switch (header.version()) {
+            case 1 -> new SegmentReaderV1(file, header);
+            case SegmentFormat.VERSION -> new SegmentReaderV2(file, header);
+            default ->
+                throw new IOException("log segment " + file + " has format version " + header.version()
+                        + "; expected 1 to " + SegmentFormat.VERSION);
+        };
     }
 
-    /** Passes on the records of each whole group, and returns the offset after the last such group. */
-    long replayGroups(Consumer<byte[]> consumer) {
-        long offset = BLOCK_BYTES;
-        List<byte[]> records = new ArrayList<>();
-        for (long next = readGroup(offset, records); next >= 0; next = readGroup(offset, records)) {
-            records.forEach(consumer);
-            records.clear();
-            offset = next;
-        }
-        return offset;
-    }
+    /** Passes on the records of each whole group and reports the damaged ones. Returns the offset after the last of either. */
+    abstract long replayGroups(ReplayListener listener) throws IOException;
 
-    /** Throws {@link CorruptDataException} if a group starts after {@code endOffset}. */
-    void verifyTail(long endOffset) {
-        for (long offset = endOffset + BLOCK_BYTES; offset < content.byteSize(); offset += BLOCK_BYTES) {
-            if (readPayloadLength(offset) >= 0) {
-                throw new CorruptDataException("log segment " + file + " is damaged at offset " + endOffset
-                        + ", before the commit group at offset " + offset);
-            }
-        }
-    }
+    /** Returns a record that {@link #replayGroups} has passed on. */
+    abstract byte[] readRecord(long offset) throws IOException;
 
     @Override
-    public void close() {
-        arena.close();
+    public final void close() throws IOException {
+        channel.close();
     }
 
-    /** Adds the records of a group to {@code records}. Returns the offset of the next group, or -1 if it is invalid. */
-    private long readGroup(long groupOffset, List<byte[]> records) {
-        long payloadBytes = readPayloadLength(groupOffset);
-        long offset = groupOffset + GROUP_HEADER_BYTES;
-        if (payloadBytes < 0 || payloadBytes > content.byteSize() - offset) {
-            return -1;
+    /** Returns a heap buffer, with zeros for the bytes beyond the end of the file. */
+    final ByteBuffer readBytes(long offset, int length) throws IOException {
+        return readBytes(channel, offset, length);
+    }
+
+    private static ByteBuffer readBytes(FileChannel channel, long offset, int length) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        for (int count = 0; count >= 0 && bytes.hasRemaining(); ) {
+            count = channel.read(bytes, offset + bytes.position());
         }
-        long endOffset = offset + payloadBytes;
-        while (endOffset - offset >= RECORD_HEADER_BYTES) {
-            ByteBuffer recordHeader = getBuffer(offset, RECORD_HEADER_BYTES);
-            int length = recordHeader.getInt();
-            if (length < 0 || length > endOffset - offset - RECORD_HEADER_BYTES) {
-                return -1;
+        return bytes.clear();
+    }
+
+    final String describeDamage(long offset) {
+        return "log segment " + file + " is damaged at offset " + offset;
+    }
+
+    private static @Nullable SegmentHeader findHeader(Path file, long expectedSequence) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            for (int blockIndex = 0; blockIndex < SegmentFormat.HEADER_BLOCKS; blockIndex++) {
+                SegmentHeader header =
+                        SegmentHeader.decode(readBytes(channel, SegmentFormat.getOffset(blockIndex), BLOCK_BYTES));
+                if (header != null && header.sequence() == expectedSequence) {
+                    return header;
+                }
             }
-            byte[] record = new byte[length];
-            getBuffer(offset + RECORD_HEADER_BYTES, length).get(record);
-            if (recordHeader.getInt() != format.computeChecksum(offset, length, record)) {
-                return -1;
-            }
-            records.add(record);
-            offset += RECORD_HEADER_BYTES + length;
+            return null;
         }
-        return offset == endOffset ? SegmentFormat.alignToBlock(endOffset) : -1;
-    }
-
-    private long readPayloadLength(long groupOffset) {
-        return groupOffset + GROUP_HEADER_BYTES > content.byteSize()
-                ? -1
-                : format.decodeGroupHeader(getBuffer(groupOffset, GROUP_HEADER_BYTES), groupOffset);
-    }
-
-    private ByteBuffer getBuffer(long offset, int length) {
-        return content.asSlice(offset, length).asByteBuffer();
     }
 }

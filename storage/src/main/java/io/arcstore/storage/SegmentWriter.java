@@ -1,16 +1,25 @@
 package io.arcstore.storage;
 
 import static io.arcstore.storage.SegmentFormat.BLOCK_BYTES;
-import static io.arcstore.storage.SegmentFormat.RECORD_HEADER_BYTES;
+import static io.arcstore.storage.SegmentFormat.FILE_BLOCKS_OFFSET;
+import static io.arcstore.storage.SegmentFormat.GROUP_LENGTH_OFFSET;
+import static io.arcstore.storage.SegmentFormat.GROUP_START_OFFSET;
+import static io.arcstore.storage.SegmentFormat.HEADER_BLOCKS;
+import static io.arcstore.storage.SegmentFormat.PAYLOAD_OFFSET;
 
+import io.arcstore.storage.SegmentFormat.BlockKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Writes one log segment, in whole blocks, so that a torn write cannot damage a durable group. It keeps zeros ahead of
  * the last group, so that most syncs change no file system metadata.
+ *
+ * <p>After each sync it writes a commit block, which the next group overwrites. That block survives the process without
+ * a sync of its own, and proves that damage to the last group is no torn write.
  */
 final class SegmentWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 256 << 10;
@@ -20,17 +29,24 @@ final class SegmentWriter implements AutoCloseable {
     private final FileChannel channel;
     private final SegmentFormat format;
     private final ByteBuffer buffer;
+    private final ByteBuffer dataBlock = ByteBuffer.allocate(BLOCK_BYTES).position(PAYLOAD_OFFSET);
+    private final ByteBuffer parityBlock = ByteBuffer.allocate(BLOCK_BYTES);
+    private int nextBlockIndex = HEADER_BLOCKS;
     private long bufferOffset;
     private long fileBytes;
-    private boolean isAtGroupBoundary = true;
+    private boolean isCommitBlockSynced = true;
 
     /** Starts the segment with a durable {@code header}. The channel may hold the contents of an older segment. */
-    SegmentWriter(FileChannel channel, SegmentFormat.Header header, ByteBuffer buffer) throws IOException {
+    SegmentWriter(FileChannel channel, SegmentHeader header, ByteBuffer buffer) throws IOException {
         this.channel = channel;
         this.format = new SegmentFormat(header.salt());
-        this.buffer = buffer;
+        this.buffer = buffer.clear();
         fileBytes = channel.size();
-        header.encode(buffer.clear());
+        ByteBuffer headerBlock = ByteBuffer.allocate(BLOCK_BYTES);
+        header.encode(headerBlock);
+        for (int blockIndex = 0; blockIndex < HEADER_BLOCKS; blockIndex++) {
+            bufferBlock(headerBlock.array());
+        }
         syncBuffer();
     }
 
@@ -40,30 +56,41 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     long getEndOffset() {
-        return bufferOffset;
-    }
-
-    /** Returns false after a failed write or sync. */
-    boolean isAtGroupBoundary() {
-        return isAtGroupBoundary;
+        return SegmentFormat.getOffset(nextBlockIndex);
     }
 
     /** Writes {@code records} as one group, which is durable on return. */
     void commitGroup(List<byte[]> records) throws IOException {
-        isAtGroupBoundary = false;
         long payloadBytes = 0;
         for (byte[] record : records) {
-            payloadBytes += RECORD_HEADER_BYTES + record.length;
+            payloadBytes += Integer.BYTES + record.length;
         }
-        format.encodeGroupHeader(buffer, bufferOffset, payloadBytes);
-        ByteBuffer recordHeader = ByteBuffer.allocate(RECORD_HEADER_BYTES);
+        dataBlock
+                .putInt(GROUP_START_OFFSET, nextBlockIndex)
+                .putLong(GROUP_LENGTH_OFFSET, payloadBytes)
+                .putInt(FILE_BLOCKS_OFFSET, (int) (fileBytes / BLOCK_BYTES));
+        ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
         for (byte[] record : records) {
-            int checksum = format.computeChecksum(bufferOffset + buffer.position(), record.length, record);
-            putBytes(recordHeader.clear().putInt(record.length).putInt(checksum).array());
-            putBytes(record);
+            putPayload(length.putInt(0, record.length).array());
+            putPayload(record);
+        }
+        if (dataBlock.position() > PAYLOAD_OFFSET) {
+            finishDataBlock();
         }
         syncBuffer();
-        isAtGroupBoundary = true;
+        format.sealBlock(parityBlock, nextBlockIndex, BlockKind.COMMIT);
+        bufferBlock(parityBlock.array());
+        writeBuffer();
+        bufferOffset = getEndOffset();
+        isCommitBlockSynced = false;
+    }
+
+    /** Makes the commit block of the last group survive a power loss. */
+    void syncCommitBlock() throws IOException {
+        if (!isCommitBlockSynced) {
+            channel.force(false);
+            isCommitBlockSynced = true;
+        }
     }
 
     @Override
@@ -71,28 +98,45 @@ final class SegmentWriter implements AutoCloseable {
         channel.close();
     }
 
-    private void putBytes(byte[] bytes) throws IOException {
+    private void putPayload(byte[] bytes) throws IOException {
         for (int start = 0; start < bytes.length; ) {
-            if (!buffer.hasRemaining()) {
-                writeBuffer();
-            }
-            int length = Math.min(bytes.length - start, buffer.remaining());
-            buffer.put(bytes, start, length);
+            int length = Math.min(bytes.length - start, dataBlock.remaining());
+            dataBlock.put(bytes, start, length);
             start += length;
+            if (!dataBlock.hasRemaining()) {
+                finishDataBlock();
+            }
         }
     }
 
+    private void finishDataBlock() throws IOException {
+        dataBlock.put(ZERO_BLOCK, 0, dataBlock.remaining()).position(PAYLOAD_OFFSET);
+        format.sealBlock(dataBlock, nextBlockIndex++, BlockKind.DATA);
+        bufferBlock(dataBlock.array());
+        SegmentFormat.xorBody(parityBlock.array(), dataBlock.array());
+        if (SegmentFormat.isParityIndex(nextBlockIndex)) {
+            format.sealBlock(parityBlock, nextBlockIndex++, BlockKind.PARITY);
+            bufferBlock(parityBlock.array());
+            Arrays.fill(parityBlock.array(), (byte) 0);
+        }
+    }
+
+    private void bufferBlock(byte[] block) throws IOException {
+        if (!buffer.hasRemaining()) {
+            writeBuffer();
+        }
+        buffer.put(block);
+    }
+
     private void syncBuffer() throws IOException {
-        buffer.put(ZERO_BLOCK, 0, -buffer.position() & (BLOCK_BYTES - 1));
         writeBuffer();
-        long endOffset = bufferOffset;
-        if (endOffset > fileBytes) {
-            for (long count = Math.min(endOffset, MAX_PREALLOCATION_BYTES); count > 0; count -= BLOCK_BYTES) {
-                putBytes(ZERO_BLOCK);
+        if (bufferOffset + BLOCK_BYTES > fileBytes) {
+            for (long count = Math.min(bufferOffset, MAX_PREALLOCATION_BYTES); count > 0; count -= BLOCK_BYTES) {
+                bufferBlock(ZERO_BLOCK);
             }
             writeBuffer();
             fileBytes = bufferOffset;
-            bufferOffset = endOffset;
+            bufferOffset = getEndOffset();
         }
         channel.force(false);
     }

@@ -38,7 +38,7 @@ final class IdleStoreBenchmark {
         DataDirectory directory = DataDirectory.open(path, "n1");
         DataDirectory.Stores stores = directory.openStores(256 << 20, Runnable::run, Throwable::printStackTrace);
         CountDownLatch pendingWrites = new CountDownLatch(2);
-        stores.log().replay(_ -> {});
+        stores.log().replay((_, _) -> {});
         stores.log().append(List.of(Unpooled.wrappedBuffer(new byte[1000])), pendingWrites::countDown);
         stores.documents().write(List.of(new PutMetadata(new byte[1], new byte[1000])), pendingWrites::countDown);
         pendingWrites.await();

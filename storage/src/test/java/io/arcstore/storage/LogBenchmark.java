@@ -24,7 +24,7 @@ final class LogBenchmark {
     public static void main(String[] arguments) throws Exception {
         Path directory = Path.of(arguments[0]);
         try (var log = SegmentLogStore.open(directory, Runnable::run, Throwable::printStackTrace)) {
-            log.replay(_ -> {});
+            log.replay((_, _) -> {});
             measureAppends(log, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
         }
     }
@@ -49,7 +49,7 @@ final class LogBenchmark {
                 pendingAppends.countDown();
             });
             if (index % (CHECKPOINT_BYTES / RECORD_BYTES / records.size()) == 0) {
-                log.deleteBefore(log.createMarker());
+                log.deleteBefore(log.createMarker(false), () -> {});
             }
             if (index == warmUpCount) {
                 warmUpCpuNanos = counters.sumCpuNanos("arcstore");

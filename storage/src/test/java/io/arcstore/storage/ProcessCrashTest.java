@@ -65,7 +65,7 @@ class ProcessCrashTest {
         List<Long> counts = new ArrayList<>(List.of(0L));
         stores.documents()
                 .loadMetadata((_, value) -> counts.add(ByteBuffer.wrap(value).getLong()));
-        stores.log().replay(record -> {
+        stores.log().replay((_, record) -> {
             long count = ByteBuffer.wrap(record).getLong();
             assertThat(count).isLessThanOrEqualTo(counts.getLast() + 1);
             counts.add(Math.max(count, counts.getLast()));
@@ -89,8 +89,8 @@ class ProcessCrashTest {
                 });
                 stores.documents().write(List.of(new PutMetadata(new byte[1], record)), () -> {});
                 if (count % RECORDS_PER_CHECKPOINT == 0) {
-                    long marker = stores.log().createMarker();
-                    stores.documents().flush(() -> stores.log().deleteBefore(marker));
+                    long marker = stores.log().createMarker(count % 3 == 0);
+                    stores.documents().flush(() -> stores.log().deleteBefore(marker, () -> {}));
                 }
             }
         }

@@ -1,20 +1,18 @@
 package io.arcstore.storage;
 
 import static io.arcstore.storage.SegmentFormat.BLOCK_BYTES;
-import static io.arcstore.storage.SegmentFormat.GROUP_HEADER_BYTES;
-import static io.arcstore.storage.SegmentFormat.RECORD_HEADER_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -34,25 +32,19 @@ class SegmentFuzzTest {
     private Path file;
     private byte[] contentBeforeLastGroup;
     private byte[] content;
+    private int commitBlockOffset;
 
-    private record Group(int offset, List<byte[]> records) {
-        int getEndOffset() {
-            return offset
-                    + GROUP_HEADER_BYTES
-                    + records.stream()
-                            .mapToInt(record -> RECORD_HEADER_BYTES + record.length)
-                            .sum();
-        }
-    }
+    /** {@code endOffset} follows the last data block. */
+    private record Group(int offset, int endOffset, List<byte[]> records) {}
 
     @BeforeEach
     void writeLog(RepetitionInfo repetition) throws IOException {
         random = new Random(repetition.getCurrentRepetition());
         file = directory.resolve("segment");
         if (repetition.getCurrentRepetition() % 2 == 0) {
-            writeSegment(10);
+            writeSegment(30);
         }
-        writeSegment(random.nextInt(2, 7));
+        writeSegment(random.nextInt(2, 20));
     }
 
     @RepeatedTest(SEED_COUNT)
@@ -63,54 +55,69 @@ class SegmentFuzzTest {
             byte[] torn = Arrays.copyOf(contentBeforeLastGroup, length);
             double writtenShare = Math.sqrt(random.nextDouble());
             for (int offset = 0; offset < length; offset += SECTOR_BYTES) {
-                if (random.nextDouble() < writtenShare) {
+                if (offset < commitBlockOffset && random.nextDouble() < writtenShare) {
                     System.arraycopy(content, offset, torn, offset, Math.min(SECTOR_BYTES, length - offset));
                 }
             }
 
             int mismatchOffset = Arrays.mismatch(torn, content);
-            boolean isComplete = mismatchOffset < 0 || mismatchOffset >= last.getEndOffset();
+            boolean isComplete = mismatchOffset < 0 || mismatchOffset >= last.endOffset();
             assertThat(replayContent(torn))
                     .as("round %d", round)
-                    .isEqualTo(listRecords(groups.size() - (isComplete ? 0 : 1)));
+                    .isIn(listRecords(groups.size()), listRecords(groups.size() - (isComplete ? 0 : 1)));
         }
     }
 
     @RepeatedTest(SEED_COUNT)
-    void anyChangeToAGroupBeforeTheLastIsCorruption() {
+    void anyChangeToOneBlockIsRepaired() throws IOException {
         for (int round = 0; round < MUTATIONS_PER_SEED; round++) {
-            Group group = groups.get(random.nextInt(groups.size() - 1));
-            int endOffset = random.nextBoolean()
-                    ? group.getEndOffset()
-                    : group.offset() + GROUP_HEADER_BYTES + RECORD_HEADER_BYTES;
-            int offset = random.nextInt(group.offset(), endOffset);
+            int offset = random.nextInt(commitBlockOffset / BLOCK_BYTES + 1) * BLOCK_BYTES
+                    + random.nextInt(random.nextBoolean() ? BLOCK_BYTES : SegmentFormat.PAYLOAD_OFFSET + Integer.BYTES);
             byte[] damaged = content.clone();
             damaged[offset] ^= (byte) random.nextInt(1, 256);
 
-            assertThatThrownBy(() -> replayContent(damaged), "offset %d", offset)
-                    .isInstanceOf(CorruptDataException.class)
-                    .hasMessageContaining("damaged at offset " + group.offset());
+            assertThat(replayContent(damaged)).as("offset %d", offset).isEqualTo(listRecords(groups.size()));
         }
     }
 
     @RepeatedTest(SEED_COUNT)
-    void misdirectedBlockIsCorruption() {
-        int lastGroupBlock = groups.getLast().offset() / BLOCK_BYTES;
-        for (int target = 0; target < lastGroupBlock; target++) {
-            int source = (target + 1 + random.nextInt(lastGroupBlock)) % (lastGroupBlock + 1);
+    void misdirectedBlockIsRepaired() throws IOException {
+        int blockCount = commitBlockOffset / BLOCK_BYTES + 1;
+        for (int target = 0; target < blockCount; target++) {
+            int source = (target + random.nextInt(1, blockCount)) % blockCount;
             byte[] damaged = content.clone();
             System.arraycopy(content, source * BLOCK_BYTES, damaged, target * BLOCK_BYTES, BLOCK_BYTES);
 
-            assertThatThrownBy(() -> replayContent(damaged), "block %d at block %d", source, target)
-                    .isInstanceOf(CorruptDataException.class);
+            assertThat(replayContent(damaged))
+                    .as("block %d at block %d", source, target)
+                    .isEqualTo(listRecords(groups.size()));
+        }
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void changesToSeveralBlocksLoseOnlyWholeGroupsAndNoneSilently() throws IOException {
+        for (int round = 0; round < MUTATIONS_PER_SEED; round++) {
+            byte[] damaged = content.clone();
+            random.ints(random.nextInt(2, 6), 0, commitBlockOffset).forEach(offset -> damaged[offset]++);
+            List<String> events = replayContent(damaged);
+
+            ReplayTranscript expected = new ReplayTranscript();
+            for (Group group : groups) {
+                if (events.contains("group " + group.offset())) {
+                    group.records().forEach(record -> expected.onRecord(0, record));
+                } else {
+                    expected.onRecordsLost("");
+                }
+            }
+            assertThat(events).as("round %d", round).isEqualTo(expected.events);
         }
     }
 
     @RepeatedTest(SEED_COUNT)
     void garbageAndCopiesOfGroupsAfterTheLastGroupAreIgnored() throws IOException {
-        int endOffset = (int) SegmentFormat.alignToBlock(groups.getLast().getEndOffset());
+        int endOffset = commitBlockOffset;
         for (Group copied : groups) {
-            byte[] extended = new byte[2 * endOffset + 3 * BLOCK_BYTES + random.nextInt(BLOCK_BYTES)];
+            byte[] extended = new byte[content.length + endOffset + 3 * BLOCK_BYTES + random.nextInt(BLOCK_BYTES)];
             random.nextBytes(extended);
             System.arraycopy(content, 0, extended, 0, endOffset);
             int copyOffset = endOffset + random.nextInt(3) * BLOCK_BYTES;
@@ -122,38 +129,45 @@ class SegmentFuzzTest {
 
     private void writeSegment(int groupCount) throws IOException {
         groups.clear();
-        var header = new SegmentFormat.Header(1, random.nextLong(), 0);
+        var header = new SegmentHeader(SegmentFormat.VERSION, 1, random.nextLong(), 0);
         try (var writer = new SegmentWriter(SegmentFiles.openChannel(file), header, SegmentWriter.allocateBuffer())) {
             while (groups.size() < groupCount) {
                 contentBeforeLastGroup = Files.readAllBytes(file);
                 List<byte[]> records = random.ints(random.nextInt(1, 6), 0, 15)
                         .mapToObj(exponent -> new byte[random.nextInt(1 << exponent)])
-                        .toList();
+                        .collect(Collectors.toCollection(ArrayList::new));
                 records.forEach(random::nextBytes);
-                groups.add(new Group((int) writer.getEndOffset(), records));
+                int offset = (int) writer.getEndOffset();
+                records.addFirst(("group " + offset).getBytes(ISO_8859_1));
                 writer.commitGroup(records);
+                commitBlockOffset = (int) writer.getEndOffset();
+                boolean endsWithParity = SegmentFormat.isParityIndex(commitBlockOffset / BLOCK_BYTES - 1);
+                groups.add(new Group(offset, commitBlockOffset - (endsWithParity ? BLOCK_BYTES : 0), records));
             }
         }
         content = Files.readAllBytes(file);
     }
 
-    private List<ByteBuffer> replayContent(byte[] bytes) throws IOException {
+    private List<String> replayContent(byte[] bytes) throws IOException {
         try (var output = new RandomAccessFile(file.toFile(), "rw")) {
             output.write(bytes);
             output.setLength(bytes.length);
         }
-        List<ByteBuffer> records = new ArrayList<>();
-        try (SegmentReader reader = new SegmentReader(file, 1)) {
-            reader.verifyTail(reader.replayGroups(record -> records.add(ByteBuffer.wrap(record))));
+        ReplayTranscript transcript = new ReplayTranscript();
+        try (SegmentReader reader = SegmentReader.openIfValid(file, 1)) {
+            if (reader == null) {
+                return List.of(ReplayTranscript.LOSS);
+            }
+            reader.replayGroups(transcript);
         }
-        return records;
+        return transcript.events;
     }
 
-    private List<ByteBuffer> listRecords(int groupCount) {
+    private List<String> listRecords(int groupCount) {
         return groups.stream()
                 .limit(groupCount)
                 .flatMap(group -> group.records().stream())
-                .map(ByteBuffer::wrap)
+                .map(record -> new String(record, ISO_8859_1))
                 .toList();
     }
 }

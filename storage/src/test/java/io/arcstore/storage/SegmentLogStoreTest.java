@@ -25,8 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentLogStoreTest extends LogStoreContract {
-    /** A header and seven groups of one block. */
-    private static final int SEGMENT_BYTES = 8 * BLOCK_BYTES;
+    /** Two header blocks and seven groups of one block. */
+    private static final int SEGMENT_BYTES = 9 * BLOCK_BYTES;
 
     @TempDir
     Path directory;
@@ -79,55 +79,58 @@ class SegmentLogStoreTest extends LogStoreContract {
         List<String> records = writeOneGroupPerRecord(2);
         appendDurably(List.of("a".repeat(5000), "b".repeat(5000)));
         crashLog();
-        TestFiles.writeZeros(listSegments().getFirst(), 3 * BLOCK_BYTES + 512L * sectorIndex, 512);
-
+        TestFiles.writeZeros(listSegments().getFirst(), 4 * BLOCK_BYTES + 512L * sectorIndex, 512);
+        // A group whose sync never completed has no commit block.
+        TestFiles.writeZeros(listSegments().getFirst(), 7 * BLOCK_BYTES, BLOCK_BYTES);
         assertThat(restartAndReplay()).isEqualTo(records);
+
         appendDurably(List.of("later"));
         assertThat(restartAndReplay()).containsExactly("record 0", "record 1", "later");
     }
 
-    @Test
-    void lostBlockBeforeALaterGroupIsCorruption() throws IOException {
-        writeOneGroupPerRecord(3);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void twoLostBlocksOfAStripeAreReportedAtEveryRestartAfterACrash(int firstLostIndex) throws IOException {
+        List<String> expected = replaceByLoss(writeOneGroupPerRecord(4), firstLostIndex, firstLostIndex + 2);
         crashLog();
-        TestFiles.writeZeros(listSegments().getFirst(), 2 * BLOCK_BYTES, BLOCK_BYTES);
-        assertReplayFails("damaged at offset 8192");
+        TestFiles.writeZeros(listSegments().getFirst(), (2L + firstLostIndex) * BLOCK_BYTES, 2 * BLOCK_BYTES);
+
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+        assertThat(restartAndListEvents()).isEqualTo(expected);
     }
 
-    @Test
-    void damageToTheLastGroupIsCorruptionAfterACleanStop() throws IOException {
-        writeOneGroupPerRecord(1);
-        openLog.close();
-        TestFiles.flipBit(listSegments().getFirst(), BLOCK_BYTES + 30, 0);
-        assertReplayFails("damaged at offset 4096");
-    }
-
-    @Test
-    void truncatedEarlierSegmentIsCorruption() throws IOException {
-        writeOneGroupPerRecord(10);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void truncatedSegmentIsReported(int segmentIndex) throws IOException {
+        List<String> records = writeOneGroupPerRecord(12);
         crashLog();
-        try (var file = new RandomAccessFile(listSegments().getFirst().toFile(), "rw")) {
-            file.setLength(7 * BLOCK_BYTES);
+        try (var file = new RandomAccessFile(listSegments().get(segmentIndex).toFile(), "rw")) {
+            file.setLength(5 * BLOCK_BYTES);
         }
-        assertReplayFails("expected records up to offset 32768");
+        List<String> expected = segmentIndex == 0 ? replaceByLoss(records, 3, 7) : replaceByLoss(records, 10, 12);
+        assertThat(restartAndListEvents()).isEqualTo(expected);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void missingSegmentIsCorruption(int segmentIndex) throws IOException {
-        writeOneGroupPerRecord(17);
+    void missingSegmentIsReported(int segmentIndex) throws IOException {
+        List<String> records = writeOneGroupPerRecord(17);
         crashLog();
         assertThat(listSegments()).hasSize(3);
         Files.delete(listSegments().get(segmentIndex));
-        assertReplayFails("is missing");
+
+        assertThat(restartAndListEvents())
+                .isEqualTo(replaceByLoss(records, 7 * segmentIndex, Math.min(17, 7 * segmentIndex + 7)));
     }
 
     @Test
-    void missingManifestIsCorruption() throws IOException {
-        writeOneGroupPerRecord(1);
+    void missingManifestIsRebuilt() throws IOException {
+        List<String> records = writeOneGroupPerRecord(17);
         crashLog();
         Files.delete(directory.resolve("manifest"));
-        assertReplayFails("the manifest is missing");
+
+        assertThat(SegmentFiles.hasManifest(directory)).isTrue();
+        assertThat(restartAndReplay()).isEqualTo(records);
     }
 
     @Test
@@ -139,29 +142,45 @@ class SegmentLogStoreTest extends LogStoreContract {
         assertThat(restartAndReplay()).isEqualTo(records);
     }
 
-    @Test
-    void flippedBitNeverChangesOrDropsAnEarlierRecordSilently() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void flippedBitInAnyFileLosesNothing(boolean isCleanStop) throws IOException {
         List<String> records = writeOneGroupPerRecord(12);
-        openLog.close();
+        if (isCleanStop) {
+            openLog.close();
+        }
+        crashLog();
         Random random = new Random(1);
         List<Path> files = TestFiles.listFiles(directory, "");
-        int detectedCount = 0;
         for (int round = 0; round < 500; round++) {
             Path file = files.get(random.nextInt(files.size()));
-            long offset = (random.nextInt(8) * BLOCK_BYTES + random.nextInt(48)) % Files.size(file);
-            int bitIndex = random.nextInt(8);
-            TestFiles.flipBit(file, offset, bitIndex);
-            try {
-                List<String> replayed = new ArrayList<>();
-                new SegmentFiles(directory, this::openChannel, _ -> {})
-                        .replaySegments(record -> replayed.add(new String(record, UTF_8)));
-                assertThat(replayed).as("%s at offset %d", file, offset).isEqualTo(records);
-            } catch (CorruptDataException expected) {
-                detectedCount++;
-            }
-            TestFiles.flipBit(file, offset, bitIndex);
+            byte[] intactContent = Files.readAllBytes(file);
+            long offset = (random.nextInt(10) * BLOCK_BYTES + random.nextInt(48)) % Files.size(file);
+            TestFiles.flipBit(file, offset, random.nextInt(8));
+            ReplayTranscript transcript = new ReplayTranscript();
+            new SegmentFiles(directory, this::openChannel, _ -> {}).replaySegments(transcript);
+
+            assertThat(transcript.events).as("%s at offset %d", file, offset).isEqualTo(records);
+            Files.write(file, intactContent);
         }
-        assertThat(detectedCount).isGreaterThan(250);
+    }
+
+    @Test
+    void purgeRemovesEarlierRecordsFromRecycledFilesToo() throws IOException {
+        writeOneGroupPerRecord(40);
+        for (boolean isPurge : List.of(false, false, true)) {
+            assertThat(readAllSegments()).contains("record ");
+            awaitCallback(callback -> log.deleteBefore(log.createMarker(isPurge), callback));
+        }
+        assertThat(readAllSegments()).doesNotContain("record ");
+    }
+
+    @Test
+    void writtenBytesIncludeThePaddingOfGroups() {
+        writeOneGroupPerRecord(20);
+        assertThat(log.getWrittenBytes()).isEqualTo(20L * BLOCK_BYTES);
+        restartAndReplay();
+        assertThat(log.getWrittenBytes()).isGreaterThanOrEqualTo(20L * BLOCK_BYTES);
     }
 
     @Test
@@ -169,18 +188,18 @@ class SegmentLogStoreTest extends LogStoreContract {
         restartAndReplay();
         List<String> records = createRecords(150);
         for (String record : records) {
-            log.deleteBefore(log.createMarker());
+            log.deleteBefore(log.createMarker(false), () -> {});
             appendDurably(List.of(record));
         }
         assertThat(listSegments()).hasSizeLessThanOrEqualTo(3);
-        assertThat(restartAndReplay()).isEqualTo(records.subList(147, 150));
+        assertThat(restartAndReplay()).isEqualTo(records.subList(149, 150));
     }
 
     @Test
     void releasedSegmentsBeyondTheRecycledOnesAreDeleted() {
         writeOneGroupPerRecord(150);
         assertThat(listSegments()).hasSizeGreaterThan(12);
-        log.deleteBefore(log.createMarker());
+        log.deleteBefore(log.createMarker(false), () -> {});
         appendDurably(List.of("last"));
         runUntil(() -> listSegments().size() <= 8);
         assertThat(restartAndReplay()).endsWith("last");
@@ -217,9 +236,24 @@ class SegmentLogStoreTest extends LogStoreContract {
         return TestFiles.listFiles(directory, ".segment");
     }
 
-    private void assertReplayFails(String expectedMessage) {
-        assertThatThrownBy(this::restartAndReplay)
-                .isInstanceOf(CorruptDataException.class)
-                .hasMessageContaining(expectedMessage);
+    private String readAllSegments() throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (Path file : listSegments()) {
+            text.append(new String(Files.readAllBytes(file), UTF_8));
+        }
+        return text.toString();
+    }
+
+    private List<String> restartAndListEvents() {
+        ReplayTranscript transcript = new ReplayTranscript();
+        restartStore().replay(transcript);
+        return transcript.events;
+    }
+
+    private static List<String> replaceByLoss(List<String> records, int startIndex, int endIndex) {
+        List<String> events = new ArrayList<>(records);
+        events.subList(startIndex, endIndex).clear();
+        events.add(startIndex, ReplayTranscript.LOSS);
+        return events;
     }
 }

@@ -1,16 +1,30 @@
 package io.arcstore.node.port;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.LongBuffer;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * The write-ahead log that all arcs of a node share: a sequence of opaque records. After a crash it holds a prefix of
  * what was appended that includes everything reported as durable. A failed write or sync stops the node.
  */
 public interface LogStore {
-    /** Passes each stored record to {@code consumer}, oldest first. It is called once, before any other method. */
-    void replay(Consumer<byte[]> consumer);
+    /** Receives the content of the log, oldest first. */
+    interface ReplayListener {
+        /** {@code address} identifies the record for {@link #readRecord}. */
+        void onRecord(long address, byte[] record);
+
+        /** Reports that an unknown number of durable records, between the previous one and the next, cannot be read. */
+        default void onRecordsLost(String description) {
+            throw new IllegalStateException(description);
+        }
+    }
+
+    /** Passes the stored records to {@code listener}, holding one at a time. It is called once, before any append. */
+    void replay(ReplayListener listener);
+
+    /** Reads a replayed record again, on the calling thread. An address is valid until the first {@link #createMarker}. */
+    byte[] readRecord(long address);
 
     /**
      * Appends {@code records}, which are heap buffers that the caller no longer uses. Callbacks run in append order, once
@@ -18,11 +32,21 @@ public interface LogStore {
      */
     void append(List<ByteBuf> records, Runnable onDurable);
 
-    /** Returns a marker that separates the records appended so far from later ones. */
-    long createMarker();
+    /** Returns the disk space of the replayed records and of all that were written since, with padding. It never decreases. */
+    long getWrittenBytes();
 
-    /** Allows the deletion of the records before {@code marker}. A later replay may still yield a suffix of them. */
-    void deleteBefore(long marker);
+    /**
+     * Returns a marker that separates the records appended so far from later ones.
+     *
+     * @param isPurge whether {@link #deleteBefore} must remove the earlier records from every file, instead of reusing the files
+     */
+    long createMarker(boolean isPurge);
+
+    /** Deletes the records before {@code marker}. Until {@code onDeleted} has run, a replay may yield any suffix of them. */
+    void deleteBefore(long marker, Runnable onDeleted);
+
+    /** Returns {@code longCount} zeros in a temporary file, for recovered state that exceeds its share of the heap. */
+    LongBuffer mapTemporaryFile(int longCount);
 
     /** Returns whether free disk space is below the reserve, so that the node should refuse new data. */
     boolean isDiskFull();

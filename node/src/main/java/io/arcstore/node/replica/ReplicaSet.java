@@ -9,10 +9,10 @@ import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.node.state.Seals;
 import io.arcstore.node.store.Keyspace;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
+import io.arcstore.node.wal.Checkpointer;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Membership;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica with a state comes only from the creation of the cluster, a split or a snapshot. An empty one is created
  * when a peer addresses an arc that the topology places here, and any replica is deleted when the topology no longer does.
  */
-public final class ReplicaSet {
+public final class ReplicaSet implements Checkpointer.Source {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long LOST_NODES_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -58,22 +58,12 @@ public final class ReplicaSet {
 
     /** Opens the stored replicas. Each is a new instance, and so has no vote until the others admit it. */
     public void load(StoredMetadata metadata) {
-        List<ArcStateMachine> machines = new ArrayList<>();
+        Map<Long, ArcStateMachine> machines = StateMachineLoader.loadMachines(context, metadata);
         Map<Long, Long> appliedIndexes = new HashMap<>();
-        for (byte[] value : metadata.getValues(MetadataKind.ARC_STATE)) {
-            Codec.Prefix<ArcState> stored = Codec.of(ArcState.class).decodePrefix(value);
-            ArcState state = stored.value();
-            ArcStateMachine machine =
-                    new ArcStateMachine(context, state, context.store().createKeyspace(state.arc()));
-            machine.loadSeals(Seals.decode(stored.suffix()));
-            metadata.removeValues(MetadataKind.WRITE_RESULTS, state.arc().id())
-                    .forEach(chunk -> machine.getResults().load(chunk, true));
-            machines.add(machine);
-            appliedIndexes.put(state.arc().id(), state.appliedIndex());
-        }
+        machines.forEach((arcId, machine) -> appliedIndexes.put(arcId, machine.getAppliedIndex()));
         unclaimedLogs.addLogs(
-                context.log().replay(appliedIndexes, context.options().retainedLogBytes()));
-        machines.forEach(machine -> addReplica(machine, Replica.createToken(context.random())));
+                context.log().replay(appliedIndexes, context.options().memory().retainedLogBytes()));
+        machines.values().forEach(machine -> addReplica(machine, Replica.createToken(context.random())));
 
         for (byte[] value : metadata.getValues(MetadataKind.PARTIAL_SNAPSHOT)) {
             Arc arc = Codec.of(Arc.class).decode(value);
@@ -203,14 +193,39 @@ public final class ReplicaSet {
         }
     }
 
-    /** Bounds the log on disk, and deletes replicas that are no longer placed here. */
+    /** Deletes replicas that are no longer placed here. */
     public void runMaintenance() {
         deleteUnplacedReplicas();
         unclaimedLogs.discardIfReplayed();
-        if (unclaimedLogs.isEmpty()
-                && context.log().isCheckpointDue(context.options().checkpointBytes())) {
-            context.counters().increment(Counter.CHECKPOINTS);
-            context.log().startCheckpoint(context.store(), this::persistUnappliedEntries);
+    }
+
+    @Override
+    public boolean prepareCheckpoint() {
+        long unloadedBytes = 0;
+        for (ArcReplica replica : replicas.values()) {
+            ArcStateMachine machine = replica.findMachine();
+            unloadedBytes +=
+                    replica.getRaft().getLog().getUnloadedBytes(machine == null ? 0 : machine.getAppliedIndex());
+        }
+        if (!unclaimedLogs.isEmpty()
+                || unloadedBytes > context.options().memory().retainedLogBytes()) {
+            return false;
+        }
+        replicas.values().forEach(replica -> replica.getRaft().getLog().loadCommands());
+        return true;
+    }
+
+    @Override
+    public void appendCheckpoint(long maxRetainedBytes) {
+        context.counters().increment(Counter.CHECKPOINTS);
+        for (ArcReplica replica : replicas.values()) {
+            ArcStateMachine machine = replica.findMachine();
+            RaftLog log = replica.getRaft().getLog();
+            if (machine != null) {
+                boolean isRetained =
+                        log.getByteCount(0, machine.getAppliedIndex()) <= maxRetainedBytes / replicas.size();
+                replica.getRaft().persistAfter(isRetained ? log.getBaseIndex() : machine.getAppliedIndex());
+            }
         }
     }
 
@@ -309,18 +324,6 @@ public final class ReplicaSet {
             replica.isTicking = false;
             if (!replica.isClosed() && replica.tick()) {
                 startTicking(replica);
-            }
-        }
-    }
-
-    private void persistUnappliedEntries() {
-        for (ArcReplica replica : replicas.values()) {
-            ArcStateMachine machine = replica.findMachine();
-            RaftLog log = replica.getRaft().getLog();
-            if (machine != null
-                    && (machine.getAppliedIndex() < log.getLastIndex()
-                            || replica.getRaft().getTerm() > log.getLastTerm())) {
-                replica.getRaft().persistAfter(machine.getAppliedIndex());
             }
         }
     }

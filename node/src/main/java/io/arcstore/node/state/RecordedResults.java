@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +133,16 @@ public final class RecordedResults {
         while (buffer.hasRemaining()) {
             (buffer.get() == ResultRing.Kind.REQUEST_IDS.tag ? byRequestId : byKey).loadSection(buffer, isStored);
         }
+    }
+
+    public long getByteCount() {
+        return byRequestId.getByteCount() + byKey.getByteCount();
+    }
+
+    /** Moves the results off the heap. A replica cannot evict them by itself, since they decide the outcomes of entries. */
+    public void spillTo(IntFunction<LongBuffer> fileAllocator) {
+        byRequestId.spillTo(fileAllocator);
+        byKey.spillTo(fileAllocator);
     }
 
     void storeChanges(BufferedStore store, long arcId) {

@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
+import java.util.function.IntFunction;
 
 /**
  * Results of writes in log order, indexed by an id of two longs and stored in chunks. They are packed into one ring of
@@ -24,6 +24,9 @@ final class ResultRing {
     private static final int RESULT = 4;
     private static final int FIELD_COUNT = 5;
     private static final int MIN_CAPACITY = 16;
+
+    /** A ring of up to this many results is always on the heap. */
+    private static final int MAX_UNSPILLED_CAPACITY = 256;
 
     /** What the ids of a ring are. The tag is stored. */
     enum Kind {
@@ -44,11 +47,14 @@ final class ResultRing {
     /** The highest log index in each stored chunk. */
     private final Deque<Long> chunkIndexes = new ArrayDeque<>();
 
-    private long[] ring = new long[MIN_CAPACITY * FIELD_COUNT];
+    /** Allocates the three buffers below: on the heap, or in files after {@link #spillTo}. */
+    private IntFunction<LongBuffer> allocator = LongBuffer::allocate;
+
+    private LongBuffer ring = LongBuffer.allocate(MIN_CAPACITY * FIELD_COUNT);
     /** For each hash bucket, the number of its newest result. A chain ends at an evicted number, so eviction skips it. */
-    private long[] newestNumbers = createBuckets(MIN_CAPACITY);
+    private LongBuffer newestNumbers = createBuckets(MIN_CAPACITY);
     /** For each slot of the ring, the number of the previous result of the same bucket. */
-    private long[] previousNumbers = new long[MIN_CAPACITY];
+    private LongBuffer previousNumbers = LongBuffer.allocate(MIN_CAPACITY);
 
     private long firstNumber;
     private long firstUnstoredNumber;
@@ -71,9 +77,9 @@ final class ResultRing {
     /** Returns the number of the newest result whose id has the same hash, or {@link #NO_RESULT}. */
     long findNumber(long idHigh, long idLow) {
         long hash = hashId(idHigh, idLow);
-        for (long number = newestNumbers[getBucket(hash)];
+        for (long number = newestNumbers.get(getBucket(hash));
                 number >= firstNumber;
-                number = previousNumbers[getSlot(number)]) {
+                number = previousNumbers.get(getSlot(number))) {
             if (hashResult(number) == hash) {
                 return number;
             }
@@ -108,7 +114,7 @@ final class ResultRing {
             firstNumber++;
         }
         int capacity = Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(getCount()));
-        if (4 * capacity * FIELD_COUNT <= ring.length) {
+        if (4 * capacity * FIELD_COUNT <= ring.capacity()) {
             resizeRing(capacity * FIELD_COUNT);
         }
     }
@@ -119,11 +125,22 @@ final class ResultRing {
 
     /** Fills this empty ring from {@code source} by array copies, since a split does so for each piece on the event loop. */
     void copyFrom(ResultRing source) {
-        ring = source.ring.clone();
-        newestNumbers = source.newestNumbers.clone();
-        previousNumbers = source.previousNumbers.clone();
+        allocator = source.allocator;
+        ring = copyBuffer(source.ring);
+        newestNumbers = copyBuffer(source.newestNumbers);
+        previousNumbers = copyBuffer(source.previousNumbers);
         firstNumber = source.firstNumber;
         nextNumber = source.nextNumber;
+    }
+
+    long getByteCount() {
+        return (long) Long.BYTES * (ring.capacity() + newestNumbers.capacity() + previousNumbers.capacity());
+    }
+
+    /** Keeps the results in buffers of {@code fileAllocator}, until few are left. */
+    void spillTo(IntFunction<LongBuffer> fileAllocator) {
+        allocator = fileAllocator;
+        resizeRing(ring.capacity());
     }
 
     /** Encodes all results as a section: the tag of the kind, their count, and their fields. */
@@ -170,48 +187,57 @@ final class ResultRing {
     }
 
     private void ensureCapacity(int count) {
-        if (count * FIELD_COUNT > ring.length) {
+        if (count * FIELD_COUNT > ring.capacity()) {
             resizeRing(HashCommon.nextPowerOfTwo(count) * FIELD_COUNT);
         }
     }
 
     private void appendFields(long[] fields, int offset) {
         ensureCapacity(getCount() + 1);
-        System.arraycopy(fields, offset, ring, getOffset(ring, nextNumber), FIELD_COUNT);
+        ring.put(getOffset(ring, nextNumber), fields, offset, FIELD_COUNT);
         indexResult(nextNumber++);
     }
 
     private void indexResult(long number) {
         int bucket = getBucket(hashResult(number));
-        previousNumbers[getSlot(number)] = newestNumbers[bucket];
-        newestNumbers[bucket] = number;
+        previousNumbers.put(getSlot(number), newestNumbers.get(bucket));
+        newestNumbers.put(bucket, number);
     }
 
     private void resizeRing(int length) {
-        long[] resized = new long[length];
+        if (length <= MAX_UNSPILLED_CAPACITY * FIELD_COUNT) {
+            allocator = LongBuffer::allocate;
+        }
+        LongBuffer resized = allocator.apply(length);
         for (long number = firstNumber; number < nextNumber; number++) {
-            System.arraycopy(ring, getOffset(ring, number), resized, getOffset(resized, number), FIELD_COUNT);
+            resized.put(getOffset(resized, number), ring, getOffset(ring, number), FIELD_COUNT);
         }
         ring = resized;
-        previousNumbers = new long[length / FIELD_COUNT];
-        newestNumbers = createBuckets(previousNumbers.length);
+        previousNumbers = allocator.apply(length / FIELD_COUNT);
+        newestNumbers = createBuckets(previousNumbers.capacity());
         for (long number = firstNumber; number < nextNumber; number++) {
             indexResult(number);
         }
     }
 
-    private static long[] createBuckets(int capacity) {
-        long[] buckets = new long[2 * capacity];
-        Arrays.fill(buckets, NO_RESULT);
+    private LongBuffer createBuckets(int capacity) {
+        LongBuffer buckets = allocator.apply(2 * capacity);
+        for (int bucket = 0; bucket < buckets.capacity(); bucket++) {
+            buckets.put(bucket, NO_RESULT);
+        }
         return buckets;
     }
 
+    private LongBuffer copyBuffer(LongBuffer source) {
+        return allocator.apply(source.capacity()).put(0, source, 0, source.capacity());
+    }
+
     private int getBucket(long hash) {
-        return (int) HashCommon.mix(hash) & (newestNumbers.length - 1);
+        return (int) HashCommon.mix(hash) & (newestNumbers.capacity() - 1);
     }
 
     private int getSlot(long number) {
-        return (int) (number & (previousNumbers.length - 1));
+        return (int) (number & (previousNumbers.capacity() - 1));
     }
 
     private long hashResult(long number) {
@@ -223,17 +249,17 @@ final class ResultRing {
         ByteBuffer bytes = ByteBuffer.allocate((2 + count * FIELD_COUNT) * Long.BYTES);
         LongBuffer buffer = bytes.asLongBuffer().put(kind.tag).put(count);
         int startOffset = getOffset(ring, startNumber);
-        int unwrappedLength = Math.min(count * FIELD_COUNT, ring.length - startOffset);
-        buffer.put(ring, startOffset, unwrappedLength).put(ring, 0, count * FIELD_COUNT - unwrappedLength);
+        int unwrappedLength = Math.min(count * FIELD_COUNT, ring.capacity() - startOffset);
+        buffer.put(ring.slice(startOffset, unwrappedLength)).put(ring.slice(0, count * FIELD_COUNT - unwrappedLength));
         return bytes.array();
     }
 
     private long getField(long number, int field) {
-        return ring[getOffset(ring, number) + field];
+        return ring.get(getOffset(ring, number) + field);
     }
 
-    private static int getOffset(long[] array, long number) {
-        return (int) (number & (array.length / FIELD_COUNT - 1)) * FIELD_COUNT;
+    private static int getOffset(LongBuffer buffer, long number) {
+        return (int) (number & (buffer.capacity() / FIELD_COUNT - 1)) * FIELD_COUNT;
     }
 
     /** The hash of a request id differs for all sequences of one client. */

@@ -1,14 +1,15 @@
 package io.arcstore.node.store;
 
-import io.arcstore.model.Limits;
 import io.arcstore.node.NodeOptions;
 import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.port.LogStore;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.wire.Codec;
+import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
 import io.netty.buffer.ByteBuf;
+import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,19 +17,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Multiplexes the Raft logs of all arcs onto one {@link LogStore}, with one append per iteration of the event loop.
- *
- * <p>It is truncated by a checkpoint: every replica stores its unapplied entries again after a marker, the document
- * store is flushed, and then nothing before the marker is needed. A crash at any step leaves the older records in place.
  */
 public final class SharedLog {
     /** An append that takes longer than this marks the disk as stalled, which moves the leaderships away. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Two of the largest writes, so that one of them causes no refusal. */
-    private static final long MIN_UNSYNCED_LIMIT_BYTES = 2L * Limits.MAX_BATCH_BYTES;
 
     private static final Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
 
@@ -41,8 +37,10 @@ public final class SharedLog {
     private List<Runnable> callbacks = new ArrayList<>();
     private long appendedBytes;
     private long syncedBytes;
-    private long bytesSinceCheckpoint;
-    private int pendingCheckpointSteps;
+    private long entryCount;
+    private long loadableBytes;
+    private long lastReadAddress = -1;
+    private @Nullable LogSlice lastReadSlice;
 
     /** The stored form of a part of the log of one arc. */
     public record LogRecord(long arcId, LogSlice slice) {}
@@ -52,7 +50,7 @@ public final class SharedLog {
         this.logStore = logStore;
         this.scheduler = scheduler;
         this.flushTask = flushTask;
-        this.maxUnsyncedBytes = Math.max(MIN_UNSYNCED_LIMIT_BYTES, options.retainedLogBytes() / 2);
+        this.maxUnsyncedBytes = options.memory().getUnsyncedLogBytes();
     }
 
     /**
@@ -62,19 +60,29 @@ public final class SharedLog {
     public Map<Long, RaftLog> replay(Map<Long, Long> appliedIndexes, long retainedBytes) {
         long retainedBytesPerArc = retainedBytes / Math.max(1, appliedIndexes.size());
         Map<Long, RaftLog> logs = new LinkedHashMap<>();
-        logStore.replay(bytes -> {
+        loadableBytes = retainedBytes;
+        logStore.replay((address, bytes) -> {
             LogRecord record = CODEC.decode(bytes);
+            LogSlice slice = record.slice();
             RaftLog log = logs.computeIfAbsent(record.arcId(), ignored -> new RaftLog());
-            log.replay(record.slice());
-            log.discardAppliedCommands(appliedIndexes.getOrDefault(record.arcId(), 0L), retainedBytesPerArc);
-            bytesSinceCheckpoint += bytes.length;
+            long appliedIndex = appliedIndexes.getOrDefault(record.arcId(), 0L);
+            log.replay(slice, appliedIndex);
+            log.compactReplayed(appliedIndex, retainedBytesPerArc);
+            entryCount += slice.entries().size();
+            if (slice.previousIndex() + slice.entries().size() > appliedIndex) {
+                loadableBytes -=
+                        slice.entries().stream().mapToLong(Entry::getByteCount).sum();
+                if (loadableBytes < 0) {
+                    log.unloadCommands(slice, address, this::readSlice);
+                }
+            }
         });
         return logs;
     }
 
     public void append(long arcId, LogSlice slice, Runnable onDurable) {
         ByteBuf record = CODEC.encodeShared(new LogRecord(arcId, slice));
-        bytesSinceCheckpoint += record.readableBytes();
+        entryCount += slice.entries().size();
         appendedBytes += record.readableBytes();
         records.add(record);
         callbacks.add(onDurable);
@@ -105,6 +113,10 @@ public final class SharedLog {
         return appendedBytes - syncedBytes > maxUnsyncedBytes;
     }
 
+    public long getMaxUnsyncedBytes() {
+        return maxUnsyncedBytes;
+    }
+
     public boolean isStalled() {
         return !appendStartNanos.isEmpty() && scheduler.getNanos() - appendStartNanos.getFirst() > STALL_NANOS;
     }
@@ -113,27 +125,27 @@ public final class SharedLog {
         return logStore.isDiskFull();
     }
 
-    public boolean isCheckpointDue(long checkpointBytes) {
-        return pendingCheckpointSteps == 0 && bytesSinceCheckpoint >= checkpointBytes;
+    /** Runs {@code task} once every record appended so far is durable. */
+    public void runWhenDurable(Runnable task) {
+        callbacks.add(task);
+        flushTask.request();
     }
 
-    /** {@code appendUnappliedEntries} must append every entry whose effect is not yet in {@code store}. */
-    public void startCheckpoint(BufferedStore store, Runnable appendUnappliedEntries) {
-        flush();
-        long marker = logStore.createMarker();
-        appendUnappliedEntries.run();
-        bytesSinceCheckpoint = 0;
-        pendingCheckpointSteps = 2;
-        Runnable onStepDone = () -> {
-            if (--pendingCheckpointSteps == 0) {
-                logStore.deleteBefore(marker);
-            }
-        };
-        if (records.isEmpty()) {
-            onStepDone.run();
-        } else {
-            callbacks.add(onStepDone);
+    /** Returns how many entries were replayed or appended. */
+    public long getEntryCount() {
+        return entryCount;
+    }
+
+    private LogSlice readSlice(long address) {
+        if (lastReadSlice == null || address != lastReadAddress) {
+            lastReadSlice = CODEC.decode(logStore.readRecord(address)).slice();
+            lastReadAddress = address;
         }
-        store.flush(onStepDone);
+        return lastReadSlice;
+    }
+
+    /** See {@link LogStore#mapTemporaryFile}. */
+    public LongBuffer mapTemporaryFile(int longCount) {
+        return logStore.mapTemporaryFile(longCount);
     }
 }

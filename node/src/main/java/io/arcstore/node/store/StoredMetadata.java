@@ -1,18 +1,25 @@
 package io.arcstore.node.store;
 
 import io.arcstore.node.port.DocumentStore;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 
-/** The metadata of the document store as it was when the node started. */
+/** The metadata of the document store as it was when the node started. Write results can exceed the heap, and are not held. */
 public final class StoredMetadata {
+    private final DocumentStore store;
     private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
 
     public StoredMetadata(DocumentStore store) {
-        store.loadMetadata(values::put);
+        this.store = store;
+        store.loadMetadata((key, value) -> {
+            if (key[0] != MetadataKind.WRITE_RESULTS.prefix) {
+                values.put(key, value);
+            }
+        });
     }
 
     /** Returns the values of one kind, in key order. */
@@ -21,11 +28,12 @@ public final class StoredMetadata {
                 values.subMap(kind.createKey(0, 0), kind.createKey(-1, -1)).values());
     }
 
-    /** Returns the values of one kind for one arc, in key order, and stops holding them in memory. */
-    public List<byte[]> removeValues(MetadataKind kind, long arcId) {
-        Map<byte[], byte[]> range = values.subMap(kind.createKey(arcId, 0), kind.createKey(arcId, -1));
-        List<byte[]> removed = List.copyOf(range.values());
-        range.clear();
-        return removed;
+    /** Passes each chunk of write results to {@code consumer} with its arc id, in key order. It precedes any write to the store. */
+    public void scanWriteResults(ObjLongConsumer<byte[]> consumer) {
+        store.loadMetadata((key, value) -> {
+            if (key[0] == MetadataKind.WRITE_RESULTS.prefix) {
+                consumer.accept(value, ByteBuffer.wrap(key).getLong(1));
+            }
+        });
     }
 }

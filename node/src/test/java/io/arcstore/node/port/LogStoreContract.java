@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,22 +54,37 @@ public abstract class LogStoreContract extends StoreContract<LogStore> {
     }
 
     @Test
-    void deletionKeepsEveryRecordAfterTheMarker() {
+    void deletionKeepsExactlyTheRecordsAfterTheMarker() {
         restartAndReplay();
         List<String> records = createRecords(100);
         records.subList(0, 60).forEach(record -> appendDurably(List.of(record)));
-        long marker = log.createMarker();
+        long marker = log.createMarker(false);
         records.subList(60, 99).forEach(record -> appendDurably(List.of(record)));
-        log.deleteBefore(marker);
+        awaitCallback(callback -> log.deleteBefore(marker, callback));
         appendDurably(records.subList(99, 100));
-        List<String> replayed = restartAndReplay();
-        assertThat(replayed).hasSizeGreaterThanOrEqualTo(40).isEqualTo(records.subList(100 - replayed.size(), 100));
+        assertThat(restartAndReplay()).isEqualTo(records.subList(60, 100));
+    }
+
+    @Test
+    void replayedRecordsCanBeReadAgainInAnyOrder() {
+        restartAndReplay();
+        for (int length = 4000; length < 4100; length += 3) {
+            appendDurably(List.of("x".repeat(length), "after " + length, ""));
+        }
+        log = restartStore();
+        SequencedMap<Long, byte[]> records = new LinkedHashMap<>();
+        log.replay(records::put);
+
+        assertThat(records).hasSize(102);
+        records.reversed()
+                .forEach(
+                        (address, record) -> assertThat(log.readRecord(address)).isEqualTo(record));
     }
 
     protected final List<String> restartAndReplay() {
         log = restartStore();
         List<String> records = new ArrayList<>();
-        log.replay(record -> records.add(new String(record, UTF_8)));
+        log.replay((_, record) -> records.add(new String(record, UTF_8)));
         return records;
     }
 

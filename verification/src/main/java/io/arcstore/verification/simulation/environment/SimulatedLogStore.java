@@ -3,16 +3,19 @@ package io.arcstore.verification.simulation.environment;
 import io.arcstore.node.port.LogStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
-/** An in-memory log. A crash drops any suffix that is not durable, and any prefix whose deletion was allowed. */
+/** An in-memory log. A crash drops any suffix that is not durable, and any prefix whose deletion has begun. */
 public final class SimulatedLogStore implements LogStore {
     private final SimulatedDisk disk;
     private final List<byte[]> records;
     private int durableCount;
     private int deletableCount;
+    private int deletedCount;
+    private long writtenBytes;
+    private boolean hasMarker;
 
     SimulatedLogStore(List<byte[]> storedRecords, SimulatedDisk disk) {
         this.disk = disk;
@@ -21,8 +24,20 @@ public final class SimulatedLogStore implements LogStore {
     }
 
     @Override
-    public void replay(Consumer<byte[]> consumer) {
-        List.copyOf(records).forEach(consumer);
+    public void replay(ReplayListener listener) {
+        for (int index = 0; index < records.size(); index++) {
+            writtenBytes += records.get(index).length;
+            listener.onRecord(index, records.get(index));
+        }
+    }
+
+    @Override
+    public byte[] readRecord(long address) {
+        if (hasMarker) {
+            throw new IllegalStateException("address " + address + " was read after createMarker");
+        }
+        disk.coverage.increment("log_records_read_again");
+        return records.get(Math.toIntExact(address));
     }
 
     @Override
@@ -30,20 +45,37 @@ public final class SimulatedLogStore implements LogStore {
         newRecords.forEach(record -> records.add(ByteBufUtil.getBytes(record)));
         int recordCount = records.size();
         disk.completeLogSync(() -> {
+            records.subList(durableCount, recordCount).forEach(record -> writtenBytes += record.length);
             durableCount = recordCount;
             onDurable.run();
         });
     }
 
     @Override
-    public long createMarker() {
+    public long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    @Override
+    public long createMarker(boolean isPurge) {
+        hasMarker = true;
         return records.size();
     }
 
     @Override
-    public void deleteBefore(long marker) {
+    public void deleteBefore(long marker, Runnable onDeleted) {
         disk.coverage.increment("log_truncations");
         deletableCount = Math.max(deletableCount, Math.toIntExact(marker));
+        disk.completeLogSync(() -> {
+            deletedCount = Math.max(deletedCount, Math.toIntExact(marker));
+            onDeleted.run();
+        });
+    }
+
+    @Override
+    public LongBuffer mapTemporaryFile(int longCount) {
+        disk.coverage.increment("temporary_files_mapped");
+        return LongBuffer.allocate(longCount);
     }
 
     @Override
@@ -60,7 +92,7 @@ public final class SimulatedLogStore implements LogStore {
 
     List<byte[]> drawSurvivingRecords() {
         int endIndex = disk.drawSurvivingCount(durableCount, records.size());
-        int startIndex = Math.min(endIndex, disk.random.drawBoundaryBiased(0, deletableCount));
+        int startIndex = Math.min(endIndex, disk.random.drawBoundaryBiased(deletedCount, deletableCount));
         disk.coverage.add("unsynced_log_records_dropped", records.size() - endIndex);
         return List.copyOf(records.subList(startIndex, endIndex));
     }

@@ -1,0 +1,81 @@
+package io.arcstore.cli.recovery;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.cli.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Loads numbered documents into a cluster, checks them, and finds the files of a node's log. */
+final class RecoveryFixture {
+    private RecoveryFixture() {}
+
+    static String createText(int number) {
+        return "text-of-" + number + "-";
+    }
+
+    static void importDocuments(TestCluster cluster, int documentCount, int documentBytes) throws IOException {
+        Path file = cluster.getDirectory().resolveSibling("documents.jsonl");
+        Files.write(
+                file,
+                IntStream.range(0, documentCount)
+                        .mapToObj(number -> createLine(number, documentBytes))
+                        .toList());
+        cluster.run("import", file.toString()).requireSuccess();
+    }
+
+    static void assertDocuments(TestCluster cluster, int documentCount, int documentBytes) throws IOException {
+        Path file = cluster.getDirectory().resolveSibling("export.jsonl");
+        cluster.run("export", "--output=" + file).requireSuccess();
+        try (Stream<String> lines = Files.lines(file)) {
+            assertThat(lines.map(line -> parseNumber(line, documentBytes))
+                            .sorted()
+                            .toList())
+                    .isEqualTo(IntStream.range(0, documentCount).boxed().toList());
+        }
+        Files.delete(file);
+    }
+
+    static void stopNodes(TestCluster cluster, String signal) throws IOException {
+        for (var node : cluster.getFile().nodes()) {
+            cluster.signalNode(node.id(), signal);
+        }
+    }
+
+    static Path getLogDirectory(TestCluster cluster, String nodeId) throws IOException {
+        return Path.of(cluster.getNode(nodeId).dataDirectory()).resolve("stores/log");
+    }
+
+    static List<Path> listSegments(TestCluster cluster, String nodeId) throws IOException {
+        try (Stream<Path> files = Files.list(getLogDirectory(cluster, nodeId))) {
+            return files.filter(file -> file.toString().endsWith(".segment"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Returns one character for each byte. */
+    static String readContent(Path file) throws IOException {
+        return Files.readString(file, ISO_8859_1);
+    }
+
+    private static int parseNumber(String line, int documentBytes) {
+        int startIndex = line.indexOf("users/") + "users/".length();
+        int number = Integer.parseInt(line.substring(startIndex, line.indexOf('"', startIndex)));
+        assertThat(line).contains(createDocument(number, documentBytes));
+        return number;
+    }
+
+    private static String createLine(int number, int documentBytes) {
+        return "{\"coordinate\":\"users/" + number + "\",\"document\":" + createDocument(number, documentBytes) + "}";
+    }
+
+    private static String createDocument(int number, int documentBytes) {
+        return '"' + createText(number) + "x".repeat(documentBytes) + '"';
+    }
+}

@@ -1,0 +1,125 @@
+package io.arcstore.node.wal;
+
+import io.arcstore.node.port.LogStore;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.node.store.SharedLog;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Truncates the shared log. A crash at any step of a checkpoint leaves the older records in place.
+ *
+ * <ol>
+ *   <li>A marker is set, and every replica logs its hard state and its unapplied entries again.
+ *   <li>The document store is flushed, which makes the effect of all other entries durable.
+ *   <li>Once both are durable, the records before the marker are deleted.
+ * </ol>
+ *
+ * <p>A checkpoint that is due by size lets the log reuse its files. One that is due by time, or at a stop, is a purge: it deletes
+ * them, which bounds how long the text of a deleted document stays in the log.
+ */
+public final class Checkpointer {
+    /** A replay needs about 30 bytes of heap for each entry, even if it leaves the command on disk. */
+    private static final long MAX_ENTRY_COUNT = 1 << 19;
+
+    private static final long IDLE_PURGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long MAX_PURGE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    /** The replicas whose records are in the log. */
+    public interface Source {
+        /** Loads the entries that the replay left on disk. Returns false, instead, while they are too many. */
+        boolean prepareCheckpoint();
+
+        /**
+         * Appends all that a recovery needs besides the document store as it is now, and up to {@code maxRetainedBytes} of the
+         * applied entries that other replicas lack.
+         */
+        void appendCheckpoint(long maxRetainedBytes);
+    }
+
+    private final SharedLog log;
+    private final LogStore logStore;
+    private final BufferedStore store;
+    private final Source source;
+    private final LongSupplier nanoClock;
+    private final long checkpointBytes;
+
+    private boolean isInProgress;
+    private long writtenBytesAtCheckpoint;
+    private long entryCountAtCheckpoint;
+    private long observedEntryCount;
+    private long lastEntryNanos;
+
+    /** Whether a file of the log may hold an entry, and since when. */
+    private boolean needsPurge;
+
+    private long needsPurgeSinceNanos;
+    private boolean isFinalStarted;
+
+    public Checkpointer(
+            SharedLog log,
+            LogStore logStore,
+            BufferedStore store,
+            Source source,
+            LongSupplier nanoClock,
+            long checkpointBytes) {
+        this.log = log;
+        this.logStore = logStore;
+        this.store = store;
+        this.source = source;
+        this.nanoClock = nanoClock;
+        this.checkpointBytes = checkpointBytes;
+    }
+
+    /** Starts a checkpoint if one is due. */
+    public void runMaintenance() {
+        long nowNanos = nanoClock.getAsLong();
+        if (log.getEntryCount() != observedEntryCount) {
+            observedEntryCount = log.getEntryCount();
+            lastEntryNanos = nowNanos;
+            needsPurgeSinceNanos = needsPurge ? needsPurgeSinceNanos : nowNanos;
+            needsPurge = true;
+        }
+        boolean isPurgeDue = needsPurge
+                && (nowNanos - lastEntryNanos >= IDLE_PURGE_DELAY_NANOS
+                        || nowNanos - needsPurgeSinceNanos >= MAX_PURGE_DELAY_NANOS);
+        boolean isLarge = logStore.getWrittenBytes() - writtenBytesAtCheckpoint >= checkpointBytes
+                || log.getEntryCount() - entryCountAtCheckpoint >= MAX_ENTRY_COUNT;
+        if ((isPurgeDue || isLarge) && prepareStart()) {
+            startCheckpoint(isPurgeDue, 0);
+        }
+    }
+
+    /**
+     * Starts the checkpoint of a clean stop as soon as it can, and returns whether that is complete. It keeps entries that
+     * other replicas lack, so that a node which stopped a moment earlier needs no snapshot after the restart.
+     */
+    public boolean pollFinalCheckpoint() {
+        if (!isFinalStarted && prepareStart()) {
+            isFinalStarted = true;
+            startCheckpoint(true, log.getMaxUnsyncedBytes());
+        }
+        return isFinalStarted && !isInProgress;
+    }
+
+    private boolean prepareStart() {
+        return !isInProgress && source.prepareCheckpoint();
+    }
+
+    private void startCheckpoint(boolean isPurge, long maxRetainedBytes) {
+        isInProgress = true;
+        log.flush();
+        long marker = logStore.createMarker(isPurge);
+        if (isPurge) {
+            // The entries that are logged again count as new ones, so they cause another purge.
+            needsPurge = false;
+            observedEntryCount = log.getEntryCount();
+        }
+        source.appendCheckpoint(maxRetainedBytes);
+        entryCountAtCheckpoint = log.getEntryCount();
+        log.runWhenDurable(() -> {
+            writtenBytesAtCheckpoint = logStore.getWrittenBytes();
+            store.flush(() -> logStore.deleteBefore(marker, () -> isInProgress = false));
+        });
+    }
+}
