@@ -88,6 +88,9 @@ public interface ArcstoreClient extends AutoCloseable {
      */
     List<CapturedArc> captureInterval(Interval interval, boolean isRetained);
 
+    /** For restores: makes every later version in {@code interval} exceed {@code minVersion}, and yields its arcs. */
+    List<CapturedArc> advanceVersions(Interval interval, long minVersion);
+
     /** Closes the connections. Incomplete calls fail with UNAVAILABLE or OUTCOME_UNKNOWN. */
     @Override
     void close();

@@ -113,7 +113,13 @@ final class NettyClient implements ArcstoreClient {
     @Override
     public List<CapturedArc> captureInterval(Interval interval, boolean isRetained) {
         return Futures.await(() -> submitCall((router, call) ->
-                router.captureInterval(interval, isRetained, readTimeoutNanos, call::setResult, call::setFailure)));
+                router.captureInterval(interval, isRetained, 0, readTimeoutNanos, call::setResult, call::setFailure)));
+    }
+
+    @Override
+    public List<CapturedArc> advanceVersions(Interval interval, long minVersion) {
+        return Futures.await(() -> submitCall((router, call) -> router.captureInterval(
+                interval, false, minVersion, options.writeTimeout().toNanos(), call::setResult, call::setFailure)));
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A mutable set of positions, held as intervals that neither overlap nor touch. */
 public final class IntervalSet {
@@ -43,6 +44,13 @@ public final class IntervalSet {
 
     public boolean isEmpty() {
         return endsByStart.isEmpty();
+    }
+
+    public @Nullable Interval findContaining(Position position) {
+        Map.Entry<Position, Position> floor = endsByStart.floorEntry(position);
+        return floor != null && position.isBefore(floor.getValue())
+                ? new Interval(floor.getKey(), floor.getValue())
+                : null;
     }
 
     /** Returns the parts of {@code interval} that are in this set, in ascending order. */

@@ -56,6 +56,26 @@ public record MemoryBudget(
         return Math.max(Limits.MAX_DOCUMENT_BYTES, retainedLogBytes / 4);
     }
 
+    /** Returns the size of the unapplied entries of all arcs above which only small ones are accepted. */
+    public long getUnappliedLogBytes() {
+        return Math.max(bufferBytes, retainedLogBytes / 2);
+    }
+
+    /** Returns the size of the open cross-arc transactions above which only small ones begin. */
+    public long getOpenTransactionBytes() {
+        return bufferBytes / 2;
+    }
+
+    /** Returns the limit of decoded small entries, and of the documents that they wait for. */
+    public long getApplyRunBytes() {
+        return retainedLogBytes / 4;
+    }
+
+    /** Returns the limit for validating and evaluating large writes. It admits at most three evaluations, each on a reader thread. */
+    public long getLargeWriteBytes() {
+        return Math.min(retainedLogBytes, 8L * Limits.MAX_BATCH_BYTES);
+    }
+
     /** Returns the size of recorded write results above which they expire early. Above twice that they are trimmed. */
     public long getWriteResultBytes() {
         return retainedLogBytes;

@@ -1,9 +1,10 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Extent;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
-/** Reads a fixed state of an arc in many replies. Each request is answered with a {@link Response.PieceResult}. */
+/** The calls of backup and restore to one arc. Each is answered with a {@link Response.PieceResult}. */
 public sealed interface BackupRequest extends Request {
     /** A node releases a retained snapshot that has not been read for this long. */
     int SNAPSHOT_IDLE_TIMEOUT_SECONDS = 60;
@@ -25,4 +26,15 @@ public sealed interface BackupRequest extends Request {
      */
     @Tag(50439)
     record ReadCapturedArc(long arcId, long snapshotId, long lastVersion, Scan scan) implements BackupRequest {}
+
+    /**
+     * Makes every later version of an arc exceed {@code minVersion}. Only its leader accepts it. It is refused with
+     * STALE_EPOCH unless the arc has exactly {@code extent}, and with DRAINING like a write.
+     */
+    @Tag(21320)
+    @Since(4)
+    record AdvanceArcVersion(long arcId, Extent extent, long minVersion) implements BackupRequest {
+        /** Leaves more versions to writes than they can use up. */
+        public static final long MAX_VERSION = Long.MAX_VALUE - (1L << 60);
+    }
 }

@@ -3,6 +3,7 @@ package io.arcstore.protocol;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.format.Tag;
+import java.util.List;
 
 /**
  * One operation of an atomic write. Each operation sees the effects of those before it.
@@ -27,6 +28,15 @@ public record Mutation(Kind kind, Position position, byte[] json, long expectedV
         DELETE_SUBTREE,
         @Tag(61241)
         CHECK
+    }
+
+    /** Returns the size of the positions and documents of {@code mutations}. */
+    public static long countBytes(List<Mutation> mutations) {
+        long byteCount = 0;
+        for (Mutation mutation : mutations) {
+            byteCount += mutation.position().bytes().length + mutation.json().length;
+        }
+        return byteCount;
     }
 
     /** Returns the positions that the mutation can change or examine. */

@@ -7,6 +7,7 @@ import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Stripe;
+import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.BackupRequest.CaptureArc;
 import io.arcstore.protocol.Response;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Captures every arc that overlaps an interval.
+ * Captures every arc that overlaps an interval. A positive {@code minVersion} first advances the last version of each to it.
  *
  * <p>Retained snapshots of several arcs are of one moment. The first phase reads the last version of each arc and holds
  * its commits; the second takes the snapshots and releases the holds. If no version has changed, every snapshot equals
@@ -27,6 +28,7 @@ record IntervalCapture(
         Interval interval,
         long snapshotId,
         boolean isRetained,
+        long minVersion,
         long timeoutNanos,
         Consumer<List<CapturedArc>> onSuccess,
         Consumer<ArcstoreException> onFailure) {
@@ -51,7 +53,7 @@ record IntervalCapture(
             return;
         }
         if (arcs.size() == 1 || !isRetained) {
-            captureArcs(arcs, ArcTarget.ANY_OWNER, 0, retry, onSuccess);
+            captureArcs(arcs, minVersion > 0 ? ArcTarget.LEADER : ArcTarget.ANY_OWNER, 0, retry, onSuccess);
             return;
         }
         long holdNanos = FIRST_HOLD_NANOS << (attemptIndex / ATTEMPTS_PER_HOLD_DURATION);
@@ -77,9 +79,10 @@ record IntervalCapture(
             Consumer<List<CapturedArc>> onCaptured) {
         Map<Long, ArcReply> replies = new TreeMap<>();
         for (Arc arc : arcs) {
-            CaptureArc request =
-                    new CaptureArc(arc.id(), arc.extent(), snapshotId, holdNanos, isRetained && holdNanos == 0);
-            callArc(request, target, reply -> {
+            BackupRequest request = minVersion > 0
+                    ? new BackupRequest.AdvanceArcVersion(arc.id(), arc.extent(), minVersion)
+                    : new CaptureArc(arc.id(), arc.extent(), snapshotId, holdNanos, isRetained && holdNanos == 0);
+            callArc(arc, request, target, reply -> {
                 replies.put(arc.id(), reply);
                 if (replies.size() == arcs.size()) {
                     finishPhase(List.copyOf(replies.values()), onSplit, onCaptured);
@@ -88,8 +91,8 @@ record IntervalCapture(
         }
     }
 
-    private void callArc(CaptureArc request, ArcTarget target, Consumer<ArcReply> callback) {
-        Extent extent = request.extent();
+    private void callArc(Arc expected, BackupRequest request, ArcTarget target, Consumer<ArcReply> callback) {
+        Extent extent = expected.extent();
         Stripe stripe = extent.stripe();
         Position start = Position.max(interval.start(), extent.interval().start());
         context.dispatcher()
@@ -97,7 +100,7 @@ record IntervalCapture(
                         context,
                         target,
                         () -> context.table().getStripe(start, stripe == null ? 0 : stripe.index()),
-                        arc -> arc.id() == request.arcId() && arc.extent().equals(extent) ? request : null,
+                        arc -> arc.id() == expected.id() && arc.extent().equals(extent) ? request : null,
                         timeoutNanos,
                         callback));
     }

@@ -177,18 +177,20 @@ public final class Router {
      * Yields the last version of every arc that overlaps the non-empty {@code interval}. With {@code isRetained}, the
      * versions are of one moment, and nodes retain a snapshot of each.
      *
+     * @param minVersion if positive, the last version of each arc is first advanced to it, and nothing is retained
      * @param timeoutNanos applies to each of a bounded number of steps
      */
     public void captureInterval(
             Interval interval,
             boolean isRetained,
+            long minVersion,
             long timeoutNanos,
             Consumer<List<CapturedArc>> onSuccess,
             Consumer<ArcstoreException> onFailure) {
         long snapshotId = clientId + ++captureCount;
         compileAndRun(
                 () -> new IntervalCapture(
-                        context, interval, snapshotId, isRetained, timeoutNanos, onSuccess, onFailure),
+                        context, interval, snapshotId, isRetained, minVersion, timeoutNanos, onSuccess, onFailure),
                 timeoutNanos,
                 onFailure,
                 (capture, remainingNanos) -> capture.startAttempt(0));

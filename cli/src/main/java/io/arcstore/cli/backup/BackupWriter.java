@@ -2,18 +2,14 @@ package io.arcstore.cli.backup;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.Arc;
-import io.arcstore.model.ArcstoreException;
-import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Topology;
 import io.arcstore.routing.CapturedArc;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,11 +25,6 @@ import java.util.stream.IntStream;
  */
 public record BackupWriter(
         ArcstoreClient client, BackupDirectory directory, int parallelism, LongConsumer progressListener) {
-    private static final int MAX_ATTEMPTS = 10;
-    private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(500);
-    private static final Set<ErrorCode> TRANSIENT_CODES =
-            EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED, ErrorCode.NOT_FOUND);
-
     private record Part(Interval interval, List<CapturedArc> arcs, long documentCount, String checksumLine) {}
 
     public Manifest writeBackup() throws IOException {
@@ -41,11 +32,16 @@ public record BackupWriter(
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         Topology topology = client.fetchTopology();
         List<Interval> intervals = planIntervals(topology.getArcIndex().findOverlapping(Interval.ALL));
-        List<Part> parts = runWithRetries(
-                intervals.size(), index -> writePart(intervals.get(index), directory.getPartFile(index)));
+        List<Part> parts = PartTasks.runWithRetries(
+                client,
+                intervals.size(),
+                parallelism,
+                index -> writePart(intervals.get(index), directory.getPartFile(index)));
         AtomicBoolean hasChanged = new AtomicBoolean();
-        runWithRetries(
+        PartTasks.runWithRetries(
+                client,
                 parts.size(),
+                parallelism,
                 index -> !hasChanged.get() && hasChanged.compareAndSet(false, hasChanged(parts.get(index))));
         Manifest manifest = new Manifest(
                 topology.getClusterId(),
@@ -53,6 +49,7 @@ public record BackupWriter(
                 topology.getSettings().rootDepths(),
                 parts.size(),
                 parts.stream().mapToLong(Part::documentCount).sum(),
+                VersionRange.findLastVersion(parts.stream().map(Part::arcs).toList()),
                 !hasChanged.get());
         directory.commitBackup(manifest, parts.stream().map(Part::checksumLine).toList());
         return manifest;
@@ -88,24 +85,5 @@ public record BackupWriter(
                         .anyMatch(copied ->
                                 copied.arc().extent().overlaps(current.arc().extent())
                                         && copied.lastVersion() != current.lastVersion()));
-    }
-
-    private <T> List<T> runWithRetries(int partCount, PartTasks.Task<T> task) throws IOException {
-        return PartTasks.runAll(partCount, parallelism, index -> {
-            for (int attemptNumber = 1; ; attemptNumber++) {
-                try {
-                    if (attemptNumber > 1) {
-                        client.fetchTopology();
-                    }
-                    return task.processPart(index);
-                } catch (ArcstoreException failure) {
-                    if (attemptNumber == MAX_ATTEMPTS || !TRANSIENT_CODES.contains(failure.getCode())) {
-                        throw failure;
-                    }
-                    System.err.println("Retrying part " + index + ": " + failure.getMessage());
-                    Thread.sleep(RETRY_DELAY_STEP.multipliedBy(attemptNumber));
-                }
-            }
-        });
     }
 }

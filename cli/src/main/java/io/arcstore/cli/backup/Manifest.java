@@ -4,6 +4,7 @@ import io.arcstore.model.Limits;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.json.JsonReader;
 import io.arcstore.model.json.JsonWriter;
+import io.arcstore.server.gateway.json.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The description of a backup.
  *
  * @param startTime in ISO 8601; the backup has the effect of every write that was acknowledged before it
+ * @param lastVersion the highest version that the source had issued, or 0 if the manifest has none
  * @param isClusterSnapshot whether all roots are from one moment; otherwise each root is from its own
  */
 public record Manifest(
@@ -20,6 +22,7 @@ public record Manifest(
         RootDepths rootDepths,
         int partCount,
         long documentCount,
+        long lastVersion,
         boolean isClusterSnapshot) {
     private static final int FORMAT_VERSION = 1;
 
@@ -32,6 +35,7 @@ public record Manifest(
                         depths -> rootDepths.rules().forEach(rule -> depths.addLong(rule.firstSegment(), rule.depth())))
                 .addLong("part_count", partCount)
                 .addLong("document_count", documentCount)
+                .addString("last_version", Long.toString(lastVersion))
                 .addBoolean("is_cluster_snapshot", isClusterSnapshot);
     }
 
@@ -51,6 +55,7 @@ public record Manifest(
             String clusterId = "";
             String startTime = "";
             long documentCount;
+            long lastVersion;
             boolean isClusterSnapshot;
         };
         reader.readObject(name -> {
@@ -63,6 +68,9 @@ public record Manifest(
                             new RootDepths.Rule(segment, (int) reader.readLong(1, Limits.MAX_COORDINATE_SEGMENTS))));
                 case "part_count" -> fields.partCount = reader.readLong(1, Integer.MAX_VALUE);
                 case "document_count" -> fields.documentCount = reader.readLong(0, Long.MAX_VALUE);
+                case "last_version" ->
+                    fields.lastVersion = Versions.parseVersion(reader.readString())
+                            .orElseThrow(() -> reader.createFieldError("must be a version"));
                 case "is_cluster_snapshot" -> fields.isClusterSnapshot = reader.readBoolean();
                 default -> reader.skipDocument();
             }
@@ -73,6 +81,7 @@ public record Manifest(
                 new RootDepths(rules),
                 reader.requireField(fields.partCount, "part_count").intValue(),
                 fields.documentCount,
+                fields.lastVersion,
                 fields.isClusterSnapshot);
     }
 }

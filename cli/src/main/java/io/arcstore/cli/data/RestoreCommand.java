@@ -3,6 +3,7 @@ package io.arcstore.cli.data;
 import io.arcstore.cli.backup.Manifest;
 import io.arcstore.cli.backup.PartFormat;
 import io.arcstore.cli.backup.PartTasks;
+import io.arcstore.cli.backup.VersionRange;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
@@ -41,6 +42,7 @@ public final class RestoreCommand extends BackupDirectoryCommand {
             requireEmptyCluster(client);
         }
         requireEqualDepths(manifest.rootDepths(), rootDepths);
+        VersionRange.startNewRange(client, manifest, parallelism);
         try {
             List<Long> counts = PartTasks.runAll(
                     manifest.partCount(), parallelism, index -> restorePart(client, rootDepths, index, progress));

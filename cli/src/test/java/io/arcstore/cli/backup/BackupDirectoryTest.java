@@ -23,7 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupDirectoryTest {
     private static final Manifest MANIFEST = new Manifest(
-            "cluster", "2027-01-01T00:00:00Z", new RootDepths(List.of(new RootDepths.Rule("städte", 3))), 2, 2, true);
+            "cluster",
+            "2027-01-01T00:00:00Z",
+            new RootDepths(List.of(new RootDepths.Rule("städte", 3))),
+            2,
+            2,
+            1L << 60,
+            true);
 
     @TempDir
     private Path temporaryDirectory;

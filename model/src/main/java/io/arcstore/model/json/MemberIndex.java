@@ -57,6 +57,13 @@ final class MemberIndex {
 
     /** Returns the last child of {@code parent} with the name of the member at {@code memberStart} of {@code text}. */
     int findLastChild(int parent, byte[] text, int memberStart) {
+        int firstChild = parent + 1;
+        if (firstChild == subtreeEnds[parent]) {
+            return NOT_FOUND;
+        }
+        if (subtreeEnds[firstChild] == subtreeEnds[parent]) {
+            return compareMember(firstChild, parent, text, memberStart) == 0 ? firstChild : NOT_FOUND;
+        }
         int found = NOT_FOUND;
         int low = 1;
         int high = memberCount;

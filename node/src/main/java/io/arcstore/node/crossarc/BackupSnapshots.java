@@ -50,6 +50,7 @@ final class BackupSnapshots {
     private final Refusals refusals;
     private final PieceReader pieceReader;
     private final ReadMemory memory;
+    private final VersionAdvancer versionAdvancer;
     private final Map<Key, Retained> snapshots = new HashMap<>();
 
     /** It includes the version, so that a repeated capture cannot replace the state that a client is reading. */
@@ -72,6 +73,7 @@ final class BackupSnapshots {
         this.context = context;
         this.replicas = replicas;
         this.refusals = new Refusals(context, replicas);
+        this.versionAdvancer = new VersionAdvancer(context, replicas);
         this.pieceReader = pieceReader;
     }
 
@@ -79,6 +81,7 @@ final class BackupSnapshots {
         switch (request) {
             case CaptureArc capture -> captureArc(capture, responder);
             case ReadCapturedArc read -> readSnapshot(read, channel, responder);
+            case BackupRequest.AdvanceArcVersion advance -> versionAdvancer.onRequest(advance, responder);
         }
     }
 

@@ -1,24 +1,47 @@
 package io.arcstore.node.crossarc;
 
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.Refusals;
 import io.arcstore.node.replica.ReplicaSet;
-import io.arcstore.node.state.ArcDamage;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.node.state.Transactions;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.TransactionId;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes the steps of a transaction to the log of one piece. */
 final class Participant {
+    /** Shorter than the timeout of the coordinator's call. */
+    private static final long VOTE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final NodeContext context;
     private final ReplicaSet replicas;
     private final Refusals refusals;
 
+    /** The prepares that are in a log but not applied. The coordinator repeats them, and each can have 16 MiB. */
+    private final Map<PrepareKey, PendingPrepare> pendingPrepares = new HashMap<>();
+
+    private record PrepareKey(long arcId, TransactionId id, Extent extent) {}
+
+    private static final class PendingPrepare {
+        @Nullable
+        Outcome outcome;
+    }
+
     Participant(NodeContext context, ReplicaSet replicas) {
+        this.context = context;
         this.replicas = replicas;
         this.refusals = new Refusals(context, replicas);
     }
@@ -29,23 +52,62 @@ final class Participant {
             refusals.relayOrRefuse(arcId, root, request, responder);
             return;
         }
-        ArcDamage damage = Objects.requireNonNull(replica.findMachine()).getDamage();
-        if (command instanceof Command.PrepareTransaction prepare
-                && prepare.writes().stream().anyMatch(damage::preventsApplying)) {
-            responder.accept(refusals.createDamaged(arcId));
-            return;
+        if (command instanceof Command.PrepareTransaction prepare) {
+            prepareOnce(replica, prepare, responder);
+        } else {
+            replica.propose(root.getRootHash(), command, outcome -> responder.accept(toResponse(arcId, root, outcome)));
         }
-        replica.propose(
-                root.getRootHash(),
-                command,
-                outcome -> responder.accept(
-                        switch (outcome) {
-                            case Outcome.Voted voted -> new Response.VoteResult(voted.vote());
-                            case Outcome.Completed completed -> new Response.Done();
-                            case Outcome.Refused refused -> refusals.create(arcId, root, refused);
-                            default ->
-                                throw new IllegalStateException(
-                                        "a transaction step on arc " + arcId + " has the outcome " + outcome);
-                        }));
+    }
+
+    private void prepareOnce(ArcReplica replica, Command.PrepareTransaction prepare, Consumer<Response> responder) {
+        ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
+        Transactions.Prepared prepared = machine.getTransactions().prepared();
+        if (prepared != null
+                && prepared.id().equals(prepare.id())
+                && machine.getArc().extent().equals(prepare.extent())) {
+            responder.accept(new Response.VoteResult(prepared.vote()));
+        } else if (prepare.writes().stream().anyMatch(machine.getDamage()::preventsApplying)) {
+            responder.accept(refusals.createDamaged(replica.getArcId()));
+        } else {
+            PendingPrepare pending = proposeUnlessPending(replica, prepare);
+            replica.await(
+                    () -> pending.outcome != null,
+                    context.getNanos() + VOTE_WAIT_NANOS,
+                    () -> responder.accept(toResponse(
+                            replica.getArcId(),
+                            prepare.id().root(),
+                            Objects.requireNonNullElseGet(pending.outcome, () -> describeDelay(replica)))));
+        }
+    }
+
+    private PendingPrepare proposeUnlessPending(ArcReplica replica, Command.PrepareTransaction prepare) {
+        PrepareKey key = new PrepareKey(replica.getArcId(), prepare.id(), prepare.extent());
+        PendingPrepare created = new PendingPrepare();
+        PendingPrepare existing = pendingPrepares.putIfAbsent(key, created);
+        if (existing != null) {
+            return existing;
+        }
+        replica.propose(prepare.id().root().getRootHash(), prepare, outcome -> {
+            pendingPrepares.remove(key);
+            created.outcome = outcome;
+        });
+        return created;
+    }
+
+    /** Without a vote, {@link Response.Done} tells the coordinator that the piece is evaluating, and so worth waiting for. */
+    private static Outcome describeDelay(ArcReplica replica) {
+        return replica.isApplyingLargeEntry()
+                ? new Outcome.Completed()
+                : new Outcome.Refused(ErrorCode.UNAVAILABLE, "arc " + replica.getArcId() + " has not voted yet", false);
+    }
+
+    private Response toResponse(long arcId, Position root, Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Voted voted -> new Response.VoteResult(voted.vote());
+            case Outcome.Completed completed -> new Response.Done();
+            case Outcome.Refused refused -> refusals.create(arcId, root, refused);
+            default ->
+                throw new IllegalStateException("a transaction step on arc " + arcId + " has the outcome " + outcome);
+        };
     }
 }

@@ -27,6 +27,9 @@ final class TransactionCoordinator {
     /** After this time without all votes, the transaction aborts, which unlocks the pieces that have voted. */
     private static final long PREPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Applies instead while every missing vote is being evaluated. Merging the largest patches takes seconds. */
+    private static final long EVALUATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final NodeContext context;
@@ -63,7 +66,7 @@ final class TransactionCoordinator {
         /** The home arc does not split while the transaction is open. */
         private final Extent homeExtent;
 
-        private final long deadlineNanos = context.getNanos() + PREPARE_TIMEOUT_NANOS;
+        private final long startNanos = context.getNanos();
 
         Phase(ArcReplica replica, ArcStateMachine machine, Transactions.Coordinated transaction) {
             this.replica = replica;
@@ -112,19 +115,21 @@ final class TransactionCoordinator {
         private void onResponses(List<Response> responses) {
             Vote vote = new Vote(0, null);
             boolean isComplete = true;
+            long timeoutNanos = EVALUATION_TIMEOUT_NANOS;
             for (Response response : responses) {
                 if (response instanceof Response.VoteResult result) {
                     vote = vote.combine(result.vote());
                 } else if (response instanceof Response.Refusal refusal) {
-                    vote = vote.combine(new Vote(
-                            0,
-                            new Vote.Failure(
-                                    -1, ErrorCode.UNAVAILABLE, "the write was aborted: " + refusal.message())));
+                    vote = vote.combine(createAbortVote(refusal.message()));
                     // A retry cannot bring back lost documents, so that refusal counts as a vote.
                     isComplete &= refusal.code() == ErrorCode.DATA_DAMAGED;
+                    timeoutNanos = PREPARE_TIMEOUT_NANOS;
+                } else if (!transaction.isDecided()) {
+                    vote = vote.combine(createAbortVote("a piece has not finished evaluating it"));
+                    isComplete = false;
                 }
             }
-            boolean isTimedOut = !transaction.isDecided() && context.getNanos() - deadlineNanos >= 0;
+            boolean isTimedOut = !transaction.isDecided() && context.getNanos() - startNanos >= timeoutNanos;
             if (!replica.getRaft().isLeader() || isSuperseded()) {
                 endPhase();
             } else if (!(isComplete || isTimedOut) || !replica.getRaft().canPropose()) {
@@ -156,5 +161,9 @@ final class TransactionCoordinator {
             activeArcIds.remove(replica.getArcId());
             onArcChanged(replica.getArcId());
         }
+    }
+
+    private static Vote createAbortVote(String reason) {
+        return new Vote(0, new Vote.Failure(-1, ErrorCode.UNAVAILABLE, "the write was aborted: " + reason));
     }
 }

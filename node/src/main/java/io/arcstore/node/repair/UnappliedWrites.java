@@ -56,6 +56,7 @@ final class UnappliedWrites {
                     Command.ForgetTransaction _,
                     Command.BeginUnsealing _,
                     Command.SealInterval _,
+                    Command.AdvanceVersion _,
                     Command.SetFence _,
                     Command.SplitArc _,
                     Command.EvictResults _,

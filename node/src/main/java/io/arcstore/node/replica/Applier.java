@@ -1,11 +1,15 @@
 package io.arcstore.node.replica;
 
+import io.arcstore.node.core.ByteSemaphore;
+import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.state.MutationEvaluator;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.WorkingSet;
 import io.arcstore.node.store.BufferedStore;
+import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftLog;
 import java.util.ArrayList;
@@ -15,10 +19,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the committed entries of one replica in runs. It first loads the documents that a run depends on, off the event
  * loop if the cache lacks them. Nothing else writes to the arc meanwhile, so they are still current afterwards.
+ *
+ * <p>An entry that is large, or that reads large documents, is applied alone, when {@link WriteBudgets} has room for it.
  */
 final class Applier {
 
     private static final int MAX_RUN_BYTES = 1 << 20;
+
+    /** The ratio of the heap of a decoded run to its encoded size, for the smallest mutations. */
+    private static final int DECODED_SIZE_RATIO = 6;
+
+    private static final int MAX_RUN_LENGTH = 1 << 14;
 
     /** A long backlog refills the store as soon as it has room, so it must leave a part to the other replicas. */
     private static final double BACKLOG_STORE_SHARE = 0.75;
@@ -26,14 +37,22 @@ final class Applier {
     private final ArcReplica replica;
     private final ArcStateMachine machine;
     private final BufferedStore store;
+    private final Scheduler scheduler;
+    private final WriteBudgets budgets;
     private boolean isWaiting;
+    private boolean isApplyingAlone;
+
+    /** It shrinks when a run exceeds its working set, because the rest of that run is decoded again. */
+    private int runLengthLimit = MAX_RUN_LENGTH;
 
     private record DecodedEntry(Entry entry, @Nullable Command command) {}
 
-    Applier(ArcReplica replica, ArcStateMachine machine, BufferedStore store) {
+    Applier(ArcReplica replica, ArcStateMachine machine, NodeContext context, WriteBudgets budgets) {
         this.replica = replica;
         this.machine = machine;
-        this.store = store;
+        this.store = context.store();
+        this.scheduler = context.scheduler();
+        this.budgets = budgets;
     }
 
     void applyCommitted() {
@@ -47,26 +66,16 @@ final class Applier {
                 store.runAfterWrites(this::resume);
                 return;
             }
-            List<DecodedEntry> run = decodeRun();
-            WorkingSet workingSet = new WorkingSet();
-            for (DecodedEntry decoded : run) {
-                if (decoded.command() != null) {
-                    machine.collectDependencies(decoded.command(), workingSet);
-                }
-            }
-            if (workingSet.loadFromCache(store, machine.getKeyspace())) {
-                applyRun(run, workingSet);
+            if (countUnappliedBytes(1) > MAX_RUN_BYTES) {
+                applyAlone();
             } else {
-                isWaiting = true;
-                workingSet.loadFromStore(store, machine.getKeyspace(), isLoaded -> {
-                    if (isLoaded) {
-                        continueRun(run, workingSet);
-                    } else {
-                        replica.suspendApplying(machine, this::resume);
-                    }
-                });
+                startRun();
             }
         }
+    }
+
+    boolean isApplyingAlone() {
+        return isApplyingAlone;
     }
 
     /** Returns whether a new entry would wait for more than one run, or for the store. */
@@ -83,13 +92,62 @@ final class Applier {
                 : 1;
     }
 
+    /** Returns the encoded size of the next {@code entryCount} entries. */
+    private long countUnappliedBytes(int entryCount) {
+        long appliedIndex = machine.getAppliedIndex();
+        return replica.getRaft().getLog().getByteCount(appliedIndex, appliedIndex + entryCount);
+    }
+
+    private void startRun() {
+        List<DecodedEntry> run = decodeRun(runLengthLimit);
+        WorkingSet workingSet = createWorkingSet(run);
+        if (workingSet.loadFromCache(store, machine.getKeyspace())) {
+            applyRun(run, workingSet);
+            return;
+        }
+        isWaiting = true;
+        int runLength = run.size();
+        long heapBytes = DECODED_SIZE_RATIO * countUnappliedBytes(runLength) + WorkingSet.MAX_JSON_BYTES;
+        if (budgets.getRuns().tryAcquire(heapBytes)) {
+            loadAndApplyRun(run, workingSet, heapBytes);
+        } else {
+            acquireWhileAttached(budgets.getRuns(), heapBytes, () -> {
+                List<DecodedEntry> decodedAgain = decodeRun(runLength);
+                loadAndApplyRun(decodedAgain, createWorkingSet(decodedAgain), heapBytes);
+            });
+        }
+    }
+
+    private WorkingSet createWorkingSet(List<DecodedEntry> run) {
+        WorkingSet workingSet = new WorkingSet();
+        for (DecodedEntry decoded : run) {
+            if (decoded.command() != null) {
+                machine.collectDependencies(decoded.command(), workingSet);
+            }
+        }
+        return workingSet;
+    }
+
+    private void loadAndApplyRun(List<DecodedEntry> run, WorkingSet workingSet, long heapBytes) {
+        workingSet.loadFromStore(store, machine.getKeyspace(), isLoaded -> {
+            if (isLoaded) {
+                resume();
+                applyRun(run, workingSet);
+            } else {
+                replica.suspendApplying(machine, this::resume);
+            }
+            budgets.getRuns().release(heapBytes);
+        });
+    }
+
     /** A run is consecutive writes, or one other entry, because those change what later entries depend on. */
-    private List<DecodedEntry> decodeRun() {
+    private List<DecodedEntry> decodeRun(int maxLength) {
         RaftLog log = replica.getRaft().getLog();
         List<DecodedEntry> run = new ArrayList<>();
         long appliedIndex = machine.getAppliedIndex();
+        long lastIndex = Math.min(log.getCommitIndex(), appliedIndex + maxLength);
         for (long index = appliedIndex + 1;
-                index <= log.getCommitIndex() && log.getByteCount(appliedIndex, index - 1) < MAX_RUN_BYTES;
+                index <= lastIndex && (run.isEmpty() || log.getByteCount(appliedIndex, index) <= MAX_RUN_BYTES);
                 index++) {
             Entry entry = log.getEntry(index);
             Command command = entry.command().length == 0 ? null : Command.CODEC.decode(entry.command());
@@ -105,33 +163,83 @@ final class Applier {
     }
 
     private void applyRun(List<DecodedEntry> run, WorkingSet workingSet) {
-        machine.getDamage().setSuspended(false);
         double storeShare = getStoreShare();
+        runLengthLimit = Math.min(MAX_RUN_LENGTH, 2 * runLengthLimit);
         for (int offset = 0; offset < run.size() && isAttached(); offset++) {
-            DecodedEntry decoded = run.get(offset);
-            List<ArcState> pieces = new ArrayList<>(0);
-            Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet, pieces::add);
-            if (outcome == null) {
-                List<DecodedEntry> remainder = run.subList(offset, run.size());
-                isWaiting = workingSet.startDeferredEvaluation(
-                        store, isEvaluated -> continueRun(isEvaluated ? remainder : List.of(), workingSet));
-                if (!isWaiting && offset == 0) {
-                    throw new IllegalStateException("the working set of arc " + replica.getArcId()
-                            + " lacks a document of entry " + (machine.getAppliedIndex() + 1));
+            if (!applyEntry(run.get(offset), workingSet)) {
+                runLengthLimit = Math.max(1, 2 * offset);
+                if (offset == 0) {
+                    applyAlone();
+                } else {
+                    isWaiting = true;
+                    scheduler.schedule(0, this::resume); // Lets the event loop serve its sockets.
                 }
                 break;
             }
-            replica.onApplied(decoded.entry(), decoded.command(), outcome, pieces);
             if (store.isBackedUp(storeShare)) {
-                break; // Small patches can produce large documents.
+                break;
             }
         }
         store.submitIfFull();
     }
 
-    private void continueRun(List<DecodedEntry> run, WorkingSet workingSet) {
-        resume();
-        applyRun(run, workingSet);
+    private void applyAlone() {
+        isWaiting = true;
+        isApplyingAlone = true;
+        long heapBytes = MutationEvaluator.getMaxHeapBytes(
+                countUnappliedBytes(1) + machine.getTransactions().countBytes());
+        acquireWhileAttached(budgets.getLargeWrites(), heapBytes, () -> {
+            DecodedEntry decoded = decodeRun(1).getFirst();
+            WorkingSet workingSet = new WorkingSet();
+            if (applyEntry(decoded, workingSet)) {
+                finishApplyingAlone(heapBytes, true);
+            } else {
+                workingSet.evaluateOffLoop(store, machine.getKeyspace(), isEvaluated -> {
+                    if (isEvaluated && isAttached()) {
+                        applyEntry(decoded, workingSet);
+                    }
+                    finishApplyingAlone(heapBytes, isEvaluated);
+                });
+            }
+        });
+    }
+
+    /** Large effects, and the encoded state of a transaction, stay on the heap until the store has written them. */
+    private void finishApplyingAlone(long heapBytes, boolean areDocumentsIntact) {
+        isApplyingAlone = false;
+        if (areDocumentsIntact) {
+            resume();
+        } else {
+            replica.suspendApplying(machine, this::resume);
+        }
+        Runnable release = () -> budgets.getLargeWrites().release(heapBytes);
+        if (store.isBackedUp(1) || machine.getTransactions().isOpen()) {
+            store.runAfterWrites(release);
+        } else {
+            store.submitIfFull();
+            release.run();
+        }
+    }
+
+    /** Returns false, having changed nothing, if the entry exceeds the limits of {@code workingSet}. */
+    private boolean applyEntry(DecodedEntry decoded, WorkingSet workingSet) {
+        List<ArcState> pieces = new ArrayList<>(0);
+        Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet, pieces::add);
+        if (outcome != null) {
+            machine.getDamage().setSuspended(false);
+            replica.onApplied(decoded.entry(), decoded.command(), outcome, pieces);
+        }
+        return outcome != null;
+    }
+
+    private void acquireWhileAttached(ByteSemaphore budget, long heapBytes, Runnable task) {
+        budget.acquire(heapBytes, () -> {
+            if (isAttached()) {
+                task.run();
+            } else {
+                budget.release(heapBytes);
+            }
+        });
     }
 
     private void resume() {

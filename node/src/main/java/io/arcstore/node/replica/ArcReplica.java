@@ -83,7 +83,7 @@ public final class ArcReplica {
         this.replicas = replicas;
         this.raft = new Replica(new Voter(context.nodeId(), token), log, new ArcRaftHost(this, replicas, context));
         this.machine = machine;
-        this.applier = machine == null ? null : new Applier(this, machine, context.store());
+        this.applier = machine == null ? null : createApplier(machine);
     }
 
     public long getArcId() {
@@ -115,6 +115,11 @@ public final class ArcReplica {
     /** Returns whether every entry known to be committed is applied. */
     public boolean isApplied() {
         return machine == null || machine.getAppliedIndex() >= raft.getLog().getCommitIndex();
+    }
+
+    /** Returns whether the next committed entry is being evaluated off the event loop, or waits for the memory for that. */
+    public boolean isApplyingLargeEntry() {
+        return applier != null && applier.isApplyingAlone();
     }
 
     public boolean isOverloaded() {
@@ -239,7 +244,7 @@ public final class ArcReplica {
         installingArc = null;
         installingMachine = null;
         machine = restored;
-        applier = new Applier(this, restored, context.store());
+        applier = createApplier(restored);
         raft.restore(state.appliedIndex(), state.appliedTerm(), state.membership());
         markDirty();
     }
@@ -248,7 +253,7 @@ public final class ArcReplica {
     public void replaceMachine(ArcStateMachine successor) {
         Objects.requireNonNull(machine).replaceWith(successor);
         machine = successor;
-        applier = new Applier(this, successor, context.store());
+        applier = createApplier(successor);
         successor.getDamage().setStoreBehind(true);
         context.store().runAfterWrites(() -> {
             successor.getDamage().setStoreBehind(false);
@@ -270,14 +275,9 @@ public final class ArcReplica {
     }
 
     void onMessage(String senderId, RaftMessage message) {
-        boolean isBacklogged = machine != null
-                && raft.getLog()
-                                .getByteCount(
-                                        machine.getAppliedIndex(), raft.getLog().getCommitIndex())
-                        > MAX_UNAPPLIED_BYTES;
-        boolean hasEntries = message instanceof RaftMessage.Append append
-                && !append.entries().isEmpty();
-        if (!hasEntries || !(isBacklogged || context.log().isBackedUp())) {
+        if (!(message instanceof RaftMessage.Append append)
+                || append.entries().isEmpty()
+                || admitEntries(append.entries())) {
             raft.step(senderId, message);
             markDirty();
         }
@@ -338,6 +338,22 @@ public final class ArcReplica {
         isClosed = true;
         discardState();
         waiters.runDue(context.getNanos(), true);
+    }
+
+    private Applier createApplier(ArcStateMachine applied) {
+        return new Applier(this, applied, context, replicas.getWriteBudgets());
+    }
+
+    private boolean admitEntries(List<Entry> entries) {
+        RaftLog log = raft.getLog();
+        long byteCount = 0;
+        for (Entry entry : entries) {
+            byteCount += entry.getByteCount();
+        }
+        return (machine == null
+                        || log.getByteCount(machine.getAppliedIndex(), log.getCommitIndex()) <= MAX_UNAPPLIED_BYTES)
+                && !context.log().isBackedUp()
+                && replicas.getWriteBudgets().admitEntries(this, byteCount);
     }
 
     private void discardState() {

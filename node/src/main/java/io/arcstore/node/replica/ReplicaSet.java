@@ -46,6 +46,7 @@ public final class ReplicaSet implements Checkpointer.Source {
     private final Deque<ArcReplica> dirtyReplicas = new ArrayDeque<>();
     private final UnclaimedLogs unclaimedLogs = new UnclaimedLogs();
     private final DeferredTask tickTask;
+    private final WriteBudgets writeBudgets;
     private List<ArcReplica> tickingReplicas = new ArrayList<>();
     private List<String> lostNodes = List.of();
     private long lostNodesDeadlineNanos;
@@ -53,6 +54,7 @@ public final class ReplicaSet implements Checkpointer.Source {
     public ReplicaSet(NodeContext context, ReplicaEnvironment environment) {
         this.context = context;
         this.environment = environment;
+        this.writeBudgets = new WriteBudgets(context, replicas.values());
         this.tickTask = new DeferredTask(context.scheduler(), TICK_NANOS, this::tick);
     }
 
@@ -83,6 +85,10 @@ public final class ReplicaSet implements Checkpointer.Source {
 
     public @Nullable ArcReplica find(long arcId) {
         return replicas.get(arcId);
+    }
+
+    public WriteBudgets getWriteBudgets() {
+        return writeBudgets;
     }
 
     public List<ArcReplica> getAll() {

@@ -175,8 +175,8 @@ public final class ArcStateMachine {
     }
 
     /**
-     * Applies the next entry, whose decoded command is {@code command}. Returns null, having changed nothing, if the
-     * working set must be loaded again; that never happens for the first entry of a run.
+     * Applies the next entry, whose decoded command is {@code command}. Returns null, having changed nothing, if it
+     * exceeds the limits of {@code workingSet}.
      *
      * @param pieceConsumer receives the state of each arc that a split creates
      */
@@ -197,6 +197,7 @@ public final class ArcStateMachine {
                     yield new Outcome.Completed();
                 }
                 case Command.BeginComparison _ -> new Outcome.Completed();
+                case Command.AdvanceVersion advance -> advanceVersion(advance);
                 case SetFence setFence -> applyFence(setFence.fence());
                 case SplitArc splitArc -> applySplit(splitArc.split(), entry.term(), workingSet, pieceConsumer);
                 case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);
@@ -352,7 +353,7 @@ public final class ArcStateMachine {
         if (early != null) {
             return early;
         }
-        Evaluation evaluation = MutationEvaluator.evaluate(List.of(write.mutations()), arc.extent(), workingSet);
+        Evaluation evaluation = workingSet.evaluateWrites(List.of(write.mutations()), arc.extent());
         if (evaluation.failure() != null) {
             return recordFailure(write.id(), apply.timeMillis(), evaluation.failure());
         }
@@ -388,6 +389,17 @@ public final class ArcStateMachine {
             }
         }
         return new Outcome.Completed();
+    }
+
+    private Outcome advanceVersion(Command.AdvanceVersion advance) {
+        if (!arc.extent().equals(advance.extent())) {
+            return transactionRules.createSplitRefusal();
+        }
+        if (arc.fence().isClosed()) {
+            return createDrainingRefusal();
+        }
+        lastVersion = Math.max(lastVersion, advance.minVersion());
+        return new Outcome.Applied(lastVersion);
     }
 
     private Outcome applyFence(Fence fence) {

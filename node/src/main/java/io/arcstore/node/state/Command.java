@@ -76,4 +76,9 @@ public sealed interface Command {
     @Tag(1300)
     @Since(4)
     record BeginComparison() implements Command {}
+
+    /** Makes every later version exceed {@code minVersion}, if the arc still has {@code extent}. */
+    @Tag(21320)
+    @Since(4)
+    record AdvanceVersion(Extent extent, long minVersion) implements Command {}
 }

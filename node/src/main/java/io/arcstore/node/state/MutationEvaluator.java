@@ -3,82 +3,87 @@ package io.arcstore.node.state;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
-import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
+import io.arcstore.model.StoredDocument;
 import io.arcstore.model.json.JsonDocuments;
-import io.arcstore.node.state.WorkingSet.Document;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Vote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the conditions of a write and resolves its patches, without changing anything. */
-final class MutationEvaluator {
+public final class MutationEvaluator {
     /** The version of a document that an earlier mutation of the same write has stored. No condition names it. */
     private static final long PENDING_VERSION = Long.MIN_VALUE;
 
-    private final WorkingSet workingSet;
+    private final Function<Position, Document> documentReader;
+    private final IntPredicate mergeLimit;
     private final NavigableMap<Position, Document> pendingDocuments = new TreeMap<>();
-    private final List<Interval> deletedSubtrees = new ArrayList<>();
+    private final IntervalSet deletedSubtrees = new IntervalSet();
     private final List<List<Mutation>> effects = new ArrayList<>();
-    private final boolean isOnLoop;
     private long patchedBytes;
 
     /** {@code effects} are the puts and deletes of each write before the one that fails. */
     record Evaluation(List<List<Mutation>> effects, Vote.@Nullable Failure failure) {}
 
-    /**
-     * Thrown when the working set omits a document that a patch needs, for lack of memory, or when the evaluation has been
-     * handed to {@link WorkingSet#deferEvaluation}.
-     */
-    static final class DocumentNotLoadedException extends RuntimeException {
-        private static final long serialVersionUID = 1;
+    /** {@code json} is null if the document is absent or only its version is loaded. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Document(long version, byte @Nullable [] json) {
+        static final Document ABSENT = new Document(Mutation.ABSENT, null);
+
+        static Document of(@Nullable StoredDocument stored) {
+            return stored == null ? ABSENT : new Document(stored.version(), stored.json());
+        }
     }
 
-    private MutationEvaluator(WorkingSet workingSet, boolean isOnLoop) {
-        this.isOnLoop = isOnLoop;
-        this.workingSet = workingSet;
+    /** Thrown when an evaluation on the event loop exceeds the limits of its {@link WorkingSet}. */
+    static final class DocumentNotLoadedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        DocumentNotLoadedException() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** {@code mergeLimit} is asked before each merge, with the bytes of the document and the patch. */
+    MutationEvaluator(Function<Position, Document> documentReader, IntPredicate mergeLimit) {
+        this.documentReader = documentReader;
+        this.mergeLimit = mergeLimit;
+    }
+
+    /** Returns an upper bound of the heap that decoding and evaluating mutations of {@code mutationBytes} takes. */
+    public static long getMaxHeapBytes(long mutationBytes) {
+        long resultBytes = Limits.MAX_BATCH_BYTES + Limits.MAX_DOCUMENT_BYTES + mutationBytes;
+        long mergeBytes = JsonDocuments.getMaxMergeAllocationBytes(
+                Limits.MAX_DOCUMENT_BYTES, Math.min(mutationBytes, Limits.MAX_DOCUMENT_BYTES));
+        return mutationBytes + resultBytes + Limits.MAX_DOCUMENT_BYTES + mergeBytes;
     }
 
     /** Evaluates the parts of {@code writes} that lie in {@code extent}. Each sees the effects of the earlier ones. */
-    static Evaluation evaluate(List<List<Mutation>> writes, Extent extent, WorkingSet workingSet) {
-        Evaluation precomputed = workingSet.takeEvaluation();
-        if (precomputed != null) {
-            return precomputed;
-        }
-        try {
-            return evaluateWith(new MutationEvaluator(workingSet, true), writes, extent);
-        } catch (DocumentNotLoadedException incomplete) {
-            if (workingSet.isOverPatchBudget()) {
-                workingSet.deferEvaluation(
-                        () -> evaluateWith(new MutationEvaluator(workingSet, false), writes, extent));
-            }
-            throw incomplete;
-        }
-    }
-
-    private static Evaluation evaluateWith(MutationEvaluator evaluator, List<List<Mutation>> writes, Extent extent) {
+    Evaluation evaluateWrites(List<List<Mutation>> writes, Extent extent) {
         int mutationIndex = 0;
         for (List<Mutation> mutations : writes) {
-            evaluator.effects.add(new ArrayList<>());
+            effects.add(new ArrayList<>());
             for (Mutation mutation : mutations) {
                 try {
-                    evaluator.evaluateMutation(mutation, extent);
+                    evaluateMutation(mutation, extent);
                 } catch (ArcstoreException failure) {
                     String message = describePosition(mutation.position()) + " " + failure.getMessage();
-                    evaluator.effects.removeLast();
-                    return new Evaluation(
-                            evaluator.effects, new Vote.Failure(mutationIndex, failure.getCode(), message));
+                    effects.removeLast();
+                    return new Evaluation(effects, new Vote.Failure(mutationIndex, failure.getCode(), message));
                 }
                 mutationIndex++;
             }
         }
-        return new Evaluation(evaluator.effects, null);
+        return new Evaluation(effects, null);
     }
 
     private void evaluateMutation(Mutation mutation, Extent extent) {
@@ -112,7 +117,7 @@ final class MutationEvaluator {
             case PATCH ->
                 addEffect(new Mutation(Mutation.Kind.PUT, position, applyPatch(mutation), Mutation.ANY_VERSION));
             case DELETE -> {
-                pendingDocuments.put(position, Document.of(null));
+                pendingDocuments.put(position, Document.ABSENT);
                 effects.getLast().add(mutation);
             }
             case DELETE_SUBTREE -> {
@@ -136,7 +141,7 @@ final class MutationEvaluator {
                             + Limits.MAX_BATCH_BYTES);
         }
         byte[] targetJson = target.json();
-        if (targetJson == null || (isOnLoop && !workingSet.chargePatch(targetJson.length + patch.json().length))) {
+        if (targetJson == null || !mergeLimit.test(targetJson.length + patch.json().length)) {
             throw new DocumentNotLoadedException();
         }
         patchedBytes += targetJson.length;
@@ -155,9 +160,7 @@ final class MutationEvaluator {
         if (pending != null) {
             return pending;
         }
-        return deletedSubtrees.stream().anyMatch(subtree -> subtree.contains(position))
-                ? Document.of(null)
-                : workingSet.get(position);
+        return deletedSubtrees.findContaining(position) == null ? documentReader.apply(position) : Document.ABSENT;
     }
 
     /** The positions of the controller's arc encode no coordinate. */

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * after it, and is proposed again.
  */
 final class TransactionRules {
+    private static final int MAX_PREPARED_GROWTH_BYTES = 64 << 10;
+
     private final ArcStateMachine machine;
     private Transactions transactions;
     private Seals seals = Seals.NONE;
@@ -138,11 +140,11 @@ final class TransactionRules {
                                 -1,
                                 ErrorCode.DRAINING,
                                 machine.createDrainingRefusal().message()))
-                : MutationEvaluator.evaluate(prepare.writes(), arc.extent(), workingSet);
+                : workingSet.evaluateWrites(prepare.writes(), arc.extent());
         Vote vote = new Vote(machine.getLastVersion(), evaluation.failure());
         transactions = new Transactions(
                 transactions.coordinated(),
-                new Prepared(prepare.id(), vote, evaluation.effects()),
+                new Prepared(prepare.id(), vote, choosePreparedForm(prepare.writes(), evaluation.effects())),
                 transactions.lastFinished());
         return new Outcome.Voted(vote);
     }
@@ -153,7 +155,7 @@ final class TransactionRules {
             return new Outcome.Completed();
         }
         Evaluation evaluation =
-                MutationEvaluator.evaluate(open.getMutations(), machine.getArc().extent(), workingSet);
+                workingSet.evaluateWrites(open.getMutations(), machine.getArc().extent());
         Vote vote = decide.vote().combine(new Vote(machine.getLastVersion(), evaluation.failure()));
         Decision decision = new Decision(countValidWrites(open.writes(), vote.failure()), vote.lastVersion() + 1);
         if (decision.committedCount() > 0) {
@@ -187,9 +189,10 @@ final class TransactionRules {
             return new Outcome.Completed();
         }
         if (prepared != null && finish.decision().committedCount() > 0) {
+            List<List<Mutation>> effects = resolvePatches(prepared, workingSet);
             // After an abort the seals stay, because it may have been decided before they were set.
             seals = Seals.NONE;
-            applyCommitted(prepared.effects(), finish.decision(), workingSet);
+            applyCommitted(effects, finish.decision(), workingSet);
         }
         transactions = new Transactions(transactions.coordinated(), null, finish.id());
         return new Outcome.Completed();
@@ -201,6 +204,25 @@ final class TransactionRules {
             setCoordinated(null);
         }
         return new Outcome.Completed();
+    }
+
+    /**
+     * Returns what a participant keeps until it finishes. Small patches of many pieces could otherwise fill the heap with
+     * their results. The root is locked meanwhile, so a second evaluation has the same effects.
+     */
+    private static List<List<Mutation>> choosePreparedForm(List<List<Mutation>> writes, List<List<Mutation>> effects) {
+        List<List<Mutation>> validWrites = writes.subList(0, effects.size());
+        return Transactions.countBytes(effects) > Transactions.countBytes(validWrites) + MAX_PREPARED_GROWTH_BYTES
+                ? List.copyOf(validWrites)
+                : effects;
+    }
+
+    private List<List<Mutation>> resolvePatches(Prepared prepared, WorkingSet workingSet) {
+        return prepared.hasPatch()
+                ? workingSet
+                        .evaluateWrites(prepared.effects(), machine.getArc().extent())
+                        .effects()
+                : prepared.effects();
     }
 
     private void applyCommitted(List<List<Mutation>> effects, Decision decision, WorkingSet workingSet) {
@@ -220,8 +242,8 @@ final class TransactionRules {
         return writes.size();
     }
 
-    /** The coordinator must also reach the pieces that were split from this arc. */
-    private Outcome createSplitRefusal() {
+    /** The caller must also reach the pieces that were split from this arc. */
+    Outcome createSplitRefusal() {
         return new Outcome.Refused(
                 ErrorCode.STALE_EPOCH, "arc " + machine.getArc().id() + " has been split", false);
     }

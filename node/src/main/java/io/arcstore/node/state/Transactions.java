@@ -36,8 +36,25 @@ public record Transactions(
         }
     }
 
-    /** A transaction on a participant. {@code effects} are the unconditional puts and deletes of each valid write. */
-    public record Prepared(TransactionId id, Vote vote, List<List<Mutation>> effects) {}
+    /**
+     * A transaction on a participant. {@code effects} are the puts and deletes of each valid write or, if they include a
+     * patch, those writes as they were requested.
+     */
+    public record Prepared(TransactionId id, Vote vote, List<List<Mutation>> effects) {
+        boolean hasPatch() {
+            return effects.stream().flatMap(List::stream).anyMatch(effect -> effect.kind() == Mutation.Kind.PATCH);
+        }
+    }
+
+    public static long countBytes(List<List<Mutation>> writes) {
+        return writes.stream().mapToLong(Mutation::countBytes).sum();
+    }
+
+    /** Returns the size of the mutations that the open transactions hold. */
+    public long countBytes() {
+        return (coordinated == null ? 0 : countBytes(coordinated.getMutations()))
+                + (prepared == null ? 0 : countBytes(prepared.effects()));
+    }
 
     public boolean isOpen() {
         return coordinated != null || prepared != null;

@@ -2,12 +2,13 @@ package io.arcstore.node.state;
 
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
-import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.DocumentCursor;
 import io.arcstore.node.port.StoreView;
+import io.arcstore.node.state.MutationEvaluator.Document;
+import io.arcstore.node.state.MutationEvaluator.DocumentNotLoadedException;
 import io.arcstore.node.state.MutationEvaluator.Evaluation;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.Keyspace;
@@ -16,7 +17,7 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,37 +25,38 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The existing documents that a run of log entries depends on, loaded before the run so that applying it never waits for
  * the disk. The state machine keeps it current as it applies the run.
+ *
+ * <p>It holds only the first documents that the run uses, up to what the event loop can merge without a noticeable delay.
+ * The run ends at an entry that needs more. If that is its first entry, {@link #evaluateOffLoop} computes its effects.
  */
 public final class WorkingSet {
-    /** About 0.5 ms of merging. */
-    private static final int MAX_ON_LOOP_PATCH_BYTES = 64 << 10;
+    /** The limit of the documents that are held, and of those that are merged: about 0.5 ms of work. */
+    public static final int MAX_JSON_BYTES = 64 << 10;
 
-    private static final Document ABSENT = new Document(Mutation.ABSENT, null);
+    private static final int MAX_DOCUMENTS = 256;
+
+    /** Loading stops after this many bytes, which include those of documents of which only the version is kept. */
+    private static final int MAX_READ_BYTES = 1 << 20;
+
+    /** In the order of first use, each with whether its JSON text is needed. */
+    private final Map<Position, Boolean> requiredPositions = new LinkedHashMap<>();
 
     private final NavigableMap<Position, Document> documents = new TreeMap<>();
-    /** The positions whose JSON text is needed, in the order of their first use. */
-    private final Set<Position> patchedPositions = new LinkedHashSet<>();
-
     private @Nullable Interval lastPositionQuery;
     private @Nullable Position lastPosition;
-    private long onLoopPatchBytes;
-    private @Nullable Supplier<Evaluation> deferredEvaluation;
-    private @Nullable Evaluation evaluation;
+    private long jsonBytes;
+    private long readBytes;
+    private long mergedBytes;
+    private @Nullable DeferredWrites deferredWrites;
+    private @Nullable Evaluation offLoopEvaluation;
 
-    /** {@code json} is null if the document is absent, if only its version is needed, or if the memory limit was reached. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Document(long version, byte @Nullable [] json) {
-        static Document of(@Nullable StoredDocument stored) {
-            return stored == null ? ABSENT : new Document(stored.version(), stored.json());
-        }
-    }
+    private record DeferredWrites(List<List<Mutation>> writes, Extent extent) {}
 
     static boolean readsDocument(Mutation mutation) {
         return mutation.kind() == Mutation.Kind.PATCH || mutation.expectedVersion() != Mutation.ANY_VERSION;
@@ -65,12 +67,11 @@ public final class WorkingSet {
         Set<Position> putPositions = mutations.size() > 1 ? new HashSet<>() : Collections.emptySet();
         for (Mutation mutation : mutations) {
             if (readsDocument(mutation)
+                    && requiredPositions.size() < MAX_DOCUMENTS
                     && !putPositions.contains(mutation.position())
                     && extent.contains(mutation.position())) {
-                documents.put(mutation.position(), ABSENT);
-                if (mutation.kind() == Mutation.Kind.PATCH) {
-                    patchedPositions.add(mutation.position());
-                }
+                requiredPositions.merge(
+                        mutation.position(), mutation.kind() == Mutation.Kind.PATCH, Boolean::logicalOr);
             }
             if (mutation.kind() == Mutation.Kind.PUT && mutations.size() > 1) {
                 putPositions.add(mutation.position());
@@ -79,16 +80,12 @@ public final class WorkingSet {
     }
 
     Set<Position> getPositions() {
-        return documents.keySet();
+        return requiredPositions.keySet();
     }
 
     /** Returns the size of the documents that are loaded. */
     long getJsonBytes() {
-        long byteCount = 0;
-        for (Document document : documents.values()) {
-            byteCount += document.json() == null ? 0 : document.json().length;
-        }
-        return byteCount;
+        return jsonBytes;
     }
 
     /** Asks for the highest position in a non-empty interval inside one root. */
@@ -96,80 +93,66 @@ public final class WorkingSet {
         lastPositionQuery = interval;
     }
 
-    /** Loads everything from the cache, and returns false if it lacks something. */
+    /** Loads from the cache, and returns false if it lacks something. */
     public boolean loadFromCache(BufferedStore store, Keyspace keyspace) {
-        for (Map.Entry<Position, Document> entry : documents.entrySet()) {
+        for (Position position : getPositions()) {
             List<ScanResult> results =
-                    store.scanCache(keyspace, entry.getKey().getRootHash(), List.of(Scan.ofDocument(entry.getKey())));
+                    store.scanCache(keyspace, position.getRootHash(), List.of(Scan.ofDocument(position)));
             if (results == null) {
                 return false;
             }
             List<StoredDocument> found = results.getFirst().documents();
-            entry.setValue(Document.of(found.isEmpty() ? null : found.getFirst()));
+            if (!addDocument(position, found.isEmpty() ? null : found.getFirst())) {
+                break;
+            }
         }
         return lastPositionQuery == null;
     }
 
-    /** Loads everything on a worker thread. Nothing else may use this object until {@code callback} runs, with false if a document is damaged. */
+    /**
+     * Loads what the cache lacked, on a worker thread. Nothing else may use this object until {@code callback} runs, with
+     * false if a document is damaged.
+     */
     public void loadFromStore(BufferedStore store, Keyspace keyspace, Consumer<Boolean> callback) {
-        Stream<Position> positions =
-                lastPositionQuery == null ? documents.keySet().stream() : Stream.of(lastPositionQuery.start());
-        store.readRoots(
-                keyspace.lane(),
-                positions.mapToLong(Position::getRootHash).distinct().toArray(),
-                DamagedDataException.catchIn(view -> load(view, keyspace.lane())),
-                loaded -> callback.accept(loaded.isPresent()));
+        readStore(
+                store,
+                keyspace,
+                lastPositionQuery == null ? getPositions().stream() : Stream.of(lastPositionQuery.start()),
+                view -> load(view, keyspace.lane()),
+                callback);
     }
 
     /**
-     * Computes the evaluation that the next entry has deferred on a worker thread, and returns false if there is none.
-     * Nothing else may use this object until {@code callback} runs. Its argument is true if that entry can then be
-     * applied, and false if the working set must be loaded again.
+     * Evaluates the entry that this object was insufficient for on a worker thread, which reads one document at a time. That
+     * entry can then be applied. {@code callback} is as in {@link #loadFromStore}.
      */
-    public boolean startDeferredEvaluation(BufferedStore store, Consumer<Boolean> callback) {
-        Supplier<Evaluation> task = deferredEvaluation;
-        if (task == null) {
-            return false;
-        }
-        deferredEvaluation = null;
-        onLoopPatchBytes = 0;
-        store.computeOffLoop(
-                () -> {
-                    try {
-                        evaluation = task.get();
-                        return true;
-                    } catch (MutationEvaluator.DocumentNotLoadedException notLoaded) {
-                        return false;
-                    }
-                },
+    public void evaluateOffLoop(BufferedStore store, Keyspace keyspace, Consumer<Boolean> callback) {
+        DeferredWrites deferred = Objects.requireNonNull(deferredWrites);
+        readStore(
+                store,
+                keyspace,
+                deferred.writes().stream().flatMap(List::stream).map(Mutation::position),
+                view -> offLoopEvaluation = new MutationEvaluator(
+                                position -> Document.of(view.findDocument(keyspace.lane(), position)), _ -> true)
+                        .evaluateWrites(deferred.writes(), deferred.extent()),
                 callback);
-        return true;
     }
 
-    /** Counts a patch of {@code byteCount} bytes, and returns whether the event loop may compute it. */
-    boolean chargePatch(int byteCount) {
-        onLoopPatchBytes += byteCount;
-        return !isOverPatchBudget();
-    }
-
-    boolean isOverPatchBudget() {
-        return onLoopPatchBytes > MAX_ON_LOOP_PATCH_BYTES;
-    }
-
-    void deferEvaluation(Supplier<Evaluation> task) {
-        deferredEvaluation = task;
-    }
-
-    /** Returns, once, the result of {@link #startDeferredEvaluation}. */
-    @Nullable
-    Evaluation takeEvaluation() {
-        Evaluation result = evaluation;
-        evaluation = null;
-        return result;
-    }
-
-    Document get(Position position) {
-        return Objects.requireNonNull(documents.get(position), () -> "position " + position + " was not loaded");
+    /**
+     * Evaluates the parts of {@code writes} that lie in {@code extent}, or returns the result of {@link #evaluateOffLoop}.
+     *
+     * @throws DocumentNotLoadedException if that exceeds the limits of this object
+     */
+    Evaluation evaluateWrites(List<List<Mutation>> writes, Extent extent) {
+        if (offLoopEvaluation != null) {
+            return offLoopEvaluation;
+        }
+        try {
+            return new MutationEvaluator(this::getDocument, this::chargeMerge).evaluateWrites(writes, extent);
+        } catch (DocumentNotLoadedException notLoaded) {
+            deferredWrites = new DeferredWrites(writes, extent);
+            throw notLoaded;
+        }
     }
 
     @Nullable
@@ -185,26 +168,39 @@ public final class WorkingSet {
 
     void onDelete(Interval interval) {
         if (!documents.isEmpty()) {
-            documents.subMap(interval.start(), interval.end()).replaceAll((position, document) -> ABSENT);
+            documents.subMap(interval.start(), interval.end()).replaceAll((position, document) -> Document.ABSENT);
         }
     }
 
-    private WorkingSet load(StoreView view, int lane) {
-        long jsonBytes = 0;
-        for (Position position : patchedPositions) {
-            StoredDocument stored = view.findDocument(lane, position);
-            boolean keepsJson = stored == null || jsonBytes <= Limits.MAX_BATCH_BYTES;
-            documents.put(
-                    position,
-                    keepsJson
-                            ? Document.of(stored)
-                            : new Document(Objects.requireNonNull(stored).version(), null));
-            jsonBytes += stored == null ? 0 : stored.json().length;
+    private Document getDocument(Position position) {
+        Document document = documents.get(position);
+        if (document == null) {
+            throw new DocumentNotLoadedException();
         }
-        for (Map.Entry<Position, Document> entry : documents.entrySet()) {
-            if (!patchedPositions.contains(entry.getKey())) {
-                entry.setValue(new Document(
-                        Document.of(view.findDocument(lane, entry.getKey())).version(), null));
+        return document;
+    }
+
+    private boolean chargeMerge(int byteCount) {
+        mergedBytes += byteCount;
+        return mergedBytes <= MAX_JSON_BYTES;
+    }
+
+    /** Returns whether there is room for more. */
+    private boolean addDocument(Position position, @Nullable StoredDocument stored) {
+        Document document = Document.of(stored);
+        int byteCount = stored == null ? 0 : stored.json().length;
+        boolean needsJson = requiredPositions.getOrDefault(position, false);
+        boolean keepsJson = needsJson && jsonBytes + byteCount <= MAX_JSON_BYTES;
+        documents.put(position, keepsJson ? document : new Document(document.version(), null));
+        jsonBytes += keepsJson ? byteCount : 0;
+        readBytes += byteCount;
+        return keepsJson == needsJson && readBytes < MAX_READ_BYTES;
+    }
+
+    private void load(StoreView view, int lane) {
+        for (Position position : getPositions()) {
+            if (!documents.containsKey(position) && !addDocument(position, view.findDocument(lane, position))) {
+                break;
             }
         }
         if (lastPositionQuery != null) {
@@ -212,6 +208,21 @@ public final class WorkingSet {
                 lastPosition = cursor.advance();
             }
         }
-        return this;
+    }
+
+    private static void readStore(
+            BufferedStore store,
+            Keyspace keyspace,
+            Stream<Position> positions,
+            Consumer<StoreView> task,
+            Consumer<Boolean> callback) {
+        store.readRoots(
+                keyspace.lane(),
+                positions.mapToLong(Position::getRootHash).distinct().toArray(),
+                DamagedDataException.catchIn(view -> {
+                    task.accept(view);
+                    return true;
+                }),
+                result -> callback.accept(result.isPresent()));
     }
 }

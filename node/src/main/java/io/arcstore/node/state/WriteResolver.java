@@ -89,7 +89,7 @@ public final class WriteResolver {
     /** Returns no effects for a write that fails, or whose patches are too large for the event loop. */
     private static List<Mutation> findEffects(Request.Write write, Extent extent, WorkingSet workingSet) {
         try {
-            var evaluation = MutationEvaluator.evaluate(List.of(write.mutations()), extent, workingSet);
+            var evaluation = workingSet.evaluateWrites(List.of(write.mutations()), extent);
             return evaluation.failure() == null ? evaluation.effects().getFirst() : List.of();
         } catch (MutationEvaluator.DocumentNotLoadedException notLoaded) {
             return List.of();

@@ -1,6 +1,7 @@
 package io.arcstore.node.store;
 
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.port.DocumentCursor;
@@ -9,7 +10,6 @@ import io.arcstore.node.port.StoreOperation.DeleteDocument;
 import io.arcstore.node.port.StoreOperation.DeleteInterval;
 import io.arcstore.node.port.StoreOperation.PutDocument;
 import io.arcstore.node.port.StoreView;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,7 +24,7 @@ final class OverlayView implements StoreView {
     /** The last change of each document, which is empty for a deletion. It overrides {@link #deletedIntervals}. */
     private final NavigableMap<Position, Optional<StoredDocument>> documents = new TreeMap<>();
 
-    private final List<Interval> deletedIntervals = new ArrayList<>(0);
+    private final IntervalSet deletedIntervals = new IntervalSet();
 
     private OverlayView(StoreView stored, int lane) {
         this.stored = stored;
@@ -51,7 +51,7 @@ final class OverlayView implements StoreView {
         if (changed != null) {
             return changed.orElse(null);
         }
-        return findDeletedInterval(position) == null ? stored.findDocument(lane, position) : null;
+        return deletedIntervals.findContaining(position) == null ? stored.findDocument(lane, position) : null;
     }
 
     @Override
@@ -78,22 +78,13 @@ final class OverlayView implements StoreView {
     private void addEarlierChange(StoreOperation.DocumentChange change) {
         switch (change) {
             case PutDocument put -> {
-                if (findDeletedInterval(put.document().position()) == null) {
+                if (deletedIntervals.findContaining(put.document().position()) == null) {
                     documents.putIfAbsent(put.document().position(), Optional.of(put.document()));
                 }
             }
             case DeleteDocument delete -> documents.putIfAbsent(delete.position(), Optional.empty());
             case DeleteInterval delete -> deletedIntervals.add(delete.interval());
         }
-    }
-
-    private @Nullable Interval findDeletedInterval(Position position) {
-        for (Interval interval : deletedIntervals) {
-            if (interval.contains(position)) {
-                return interval;
-            }
-        }
-        return null;
     }
 
     private final class MergingCursor implements DocumentCursor {
@@ -164,7 +155,7 @@ final class OverlayView implements StoreView {
         private @Nullable Position advanceStored() {
             while (true) {
                 Position position = storedCursor.advance();
-                Interval deleted = position == null ? null : findDeletedInterval(position);
+                Interval deleted = position == null ? null : deletedIntervals.findContaining(position);
                 if (deleted == null) {
                     return position;
                 }

@@ -93,24 +93,16 @@ final class TransactionGroups {
         Candidate first = candidates.getFirst();
         int maxCount =
                 Math.min(candidates.size(), MAX_GROUP_WRITES >> Math.min(first.getProposalCount(), Integer.SIZE - 1));
-        long byteCount = countBytes(first.getWrite());
+        long byteCount = Mutation.countBytes(first.getWrite().mutations());
         int count = 1;
         for (; count < maxCount; count++) {
             Request.Write write = candidates.get(count).getWrite();
-            byteCount += countBytes(write);
+            byteCount += Mutation.countBytes(write.mutations());
             if (byteCount > MAX_GROUP_BYTES
                     || !write.root().equals(first.getWrite().root())) {
                 break;
             }
         }
         return count;
-    }
-
-    private static long countBytes(Request.Write write) {
-        long byteCount = 0;
-        for (Mutation mutation : write.mutations()) {
-            byteCount += mutation.position().bytes().length + mutation.json().length;
-        }
-        return byteCount;
     }
 }

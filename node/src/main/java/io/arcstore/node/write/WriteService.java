@@ -6,6 +6,7 @@ import io.arcstore.model.Fence;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
+import io.arcstore.node.core.ByteSemaphore;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.read.ArcScanner;
@@ -100,14 +101,21 @@ public final class WriteService {
 
         /** Validates a large write and encodes its command on a worker thread. */
         void prepareOffLoop(RootDepths rootDepths) {
+            ByteSemaphore budget = replicas.getWriteBudgets().getLargeWrites();
+            long heapBytes = WriteValidator.getMaxHeapBytes(write) + Mutation.countBytes(write.mutations());
             Command command = createCommand(write);
-            context.store()
-                    .computeOffLoop(
-                            () -> {
-                                encodedCommand = write.isCrossArc() ? null : Command.CODEC.encode(command);
-                                return WriteValidator.findRefusal(write, rootDepths);
-                            },
-                            this::onValidated);
+            budget.acquire(
+                    heapBytes,
+                    () -> context.store()
+                            .computeOffLoop(
+                                    () -> {
+                                        encodedCommand = write.isCrossArc() ? null : Command.CODEC.encode(command);
+                                        return WriteValidator.findRefusal(write, rootDepths);
+                                    },
+                                    refusal -> {
+                                        budget.release(heapBytes);
+                                        onValidated(refusal);
+                                    }));
         }
 
         private Command createCommand(Request.Write logged) {
@@ -125,7 +133,7 @@ public final class WriteService {
         /** Reads the documents that {@link WriteResolver} needs, and then admits the write. Returns false if it does neither. */
         private boolean cacheDependencies() {
             ArcStateMachine machine = replica.findMachine();
-            if (machine == null || write.isCrossArc()) {
+            if (machine == null || write.isCrossArc() || encodedCommand != null) {
                 return false;
             }
             List<Scan> scans =
@@ -157,15 +165,20 @@ public final class WriteService {
                         "arc " + write.arcId() + " holds "
                                 + machine.getResults().getKeyCount()
                                 + " unexpired idempotency keys, and has no memory for more");
+            } else if (!replicas.getWriteBudgets().admitWrite(replica, write)) {
+                context.counters().increment(Counter.OVERLOAD_REFUSALS);
+                refuse(ErrorCode.OVERLOADED, "node " + context.nodeId() + " has too many bytes of writes in progress");
             } else if (write.isCrossArc()) {
                 groups.addCandidate(replica, this);
             } else if (machine.findSealedPut(write) != null) {
                 awaitUnsealing(machine);
             } else {
-                Request.Write resolved = WriteResolver.resolveWrite(
-                        write, machine, replica.getRaft().getLog(), context.store());
+                Request.Write resolved = encodedCommand != null
+                        ? null
+                        : WriteResolver.resolveWrite(
+                                write, machine, replica.getRaft().getLog(), context.store());
                 context.counters().add(Counter.RESOLVED_WRITES, resolved == null ? 0 : 1);
-                byte[] command = resolved == null && encodedCommand != null
+                byte[] command = encodedCommand != null
                         ? encodedCommand
                         : Command.CODEC.encode(createCommand(Objects.requireNonNullElse(resolved, write)));
                 replica.proposeEncoded(write.root().getRootHash(), command, this::onOutcome);

@@ -31,7 +31,16 @@ final class WriteValidator {
         for (Mutation mutation : write.mutations()) {
             byteCount += POSITION_COST_BYTES + mutation.json().length;
         }
-        return byteCount > MAX_ON_LOOP_BYTES;
+        // The decoded form of too many operations can be 20 times its frame, so it must not wait in a queue.
+        return byteCount > MAX_ON_LOOP_BYTES && write.mutations().size() <= Limits.MAX_BATCH_OPERATIONS;
+    }
+
+    /** Returns an upper bound of the heap that validating {@code write} takes at one time. */
+    static long getMaxHeapBytes(Request.Write write) {
+        return JsonDocuments.getMaxValidationAllocationBytes(write.mutations().stream()
+                .mapToInt(mutation -> mutation.json().length)
+                .max()
+                .orElse(0));
     }
 
     /** Returns a final refusal that names the first problem. Runs on any thread. */

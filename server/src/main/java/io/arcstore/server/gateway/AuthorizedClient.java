@@ -81,6 +81,12 @@ record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements A
         return delegate.captureInterval(interval, isRetained);
     }
 
+    @Override
+    public List<CapturedArc> advanceVersions(Interval interval, long minVersion) {
+        token.requireClusterWide(Role.ADMIN);
+        return delegate.advanceVersions(interval, minVersion);
+    }
+
     /** Leaves the shared client open. */
     @Override
     public void close() {}

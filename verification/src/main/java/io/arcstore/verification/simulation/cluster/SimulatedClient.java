@@ -144,7 +144,7 @@ public final class SimulatedClient {
     public Reply<List<CapturedArc>> captureInterval(Interval interval) {
         Reply<List<CapturedArc>> reply = createReply("capture");
         process.getRouter()
-                .captureInterval(interval, /* isRetained= */ true, timeoutNanos, reply::succeed, reply::fail);
+                .captureInterval(interval, /* isRetained= */ true, 0, timeoutNanos, reply::succeed, reply::fail);
         return reply;
     }
 

@@ -1,0 +1,93 @@
+package io.arcstore.node.replica;
+
+import io.arcstore.node.core.ByteSemaphore;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Request;
+import io.arcstore.raft.RaftLog;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds the heap that the writes of all arcs of a node take together. Entries are refused before they enter the log. A
+ * committed entry cannot be refused, so it waits, and holds nothing but its encoded bytes meanwhile. No outcome depends on
+ * these limits, which differ between nodes. See journal/write-memory.md.
+ */
+public final class WriteBudgets {
+    /** An arc may always hold this much, so that large writes elsewhere do not stop small ones, elections or moves. */
+    private static final long GUARANTEED_ARC_BYTES = 64 << 10;
+
+    /** Two uncommitted entries could each keep the other from a majority, so they exclude further entries only this long. */
+    private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final NodeContext context;
+    private final Collection<ArcReplica> replicas;
+    private final ByteSemaphore runs;
+    private final ByteSemaphore largeWrites;
+    private long lastAdmissionNanos;
+
+    /** {@code replicas} is a live view. */
+    WriteBudgets(NodeContext context, Collection<ArcReplica> replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        this.runs = new ByteSemaphore(context.options().memory().getApplyRunBytes());
+        this.largeWrites = new ByteSemaphore(context.options().memory().getLargeWriteBytes());
+        this.lastAdmissionNanos = context.getNanos();
+    }
+
+    /** Returns the budget for validating, decoding and evaluating large writes. */
+    public ByteSemaphore getLargeWrites() {
+        return largeWrites;
+    }
+
+    /** Returns the budget for decoded runs of small entries that wait for their documents. */
+    ByteSemaphore getRuns() {
+        return runs;
+    }
+
+    /** Returns whether the leader {@code replica} may propose {@code write} now. */
+    public boolean admitWrite(ArcReplica replica, Request.Write write) {
+        long byteCount = Mutation.countBytes(write.mutations());
+        return (!write.isCrossArc() || canBeginTransaction(byteCount)) && admitEntries(replica, byteCount);
+    }
+
+    /** Returns whether the log of {@code replica} may grow by {@code byteCount} bytes now. */
+    boolean admitEntries(ArcReplica replica, long byteCount) {
+        if (byteCount + countUnappliedBytes(replica, true) <= GUARANTEED_ARC_BYTES) {
+            return true;
+        }
+        boolean isCommitOverdue = context.getNanos() - lastAdmissionNanos > COMMIT_TIMEOUT_NANOS;
+        long nodeBytes = 0;
+        for (ArcReplica other : replicas) {
+            nodeBytes += countUnappliedBytes(other, isCommitOverdue);
+        }
+        boolean isAdmitted = nodeBytes < context.options().memory().getUnappliedLogBytes();
+        if (isAdmitted) {
+            lastAdmissionNanos = context.getNanos();
+        }
+        return isAdmitted;
+    }
+
+    /** Returns whether a cross-arc write of {@code byteCount} bytes may begin. Its arcs hold it until all have finished it. */
+    private boolean canBeginTransaction(long byteCount) {
+        if (byteCount <= GUARANTEED_ARC_BYTES) {
+            return true;
+        }
+        long openBytes = replicas.stream()
+                .map(ArcReplica::findMachine)
+                .mapToLong(machine ->
+                        machine == null ? 0 : machine.getTransactions().countBytes())
+                .sum();
+        return openBytes < context.options().memory().getOpenTransactionBytes();
+    }
+
+    private static long countUnappliedBytes(ArcReplica replica, boolean isCommittedOnly) {
+        ArcStateMachine machine = replica.findMachine();
+        RaftLog log = replica.getRaft().getLog();
+        return machine == null
+                ? 0
+                : log.getByteCount(
+                        machine.getAppliedIndex(), isCommittedOnly ? log.getCommitIndex() : log.getLastIndex());
+    }
+}
