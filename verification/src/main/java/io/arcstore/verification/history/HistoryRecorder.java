@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -121,6 +122,27 @@ public final class HistoryRecorder {
             synchronized (HistoryRecorder.this) {
                 completedOperations.add(read);
             }
+        }
+
+        /**
+         * Records a reply in which the size limit may have ended the subrings whose index {@code isTruncated}. Such a
+         * result says nothing about the documents after its last one.
+         */
+        public void recordResults(List<List<ObservedDocument>> results, IntPredicate isTruncated) {
+            List<SubringQuery> answeredQueries = new ArrayList<>(subrings);
+            List<List<ObservedDocument>> answers = new ArrayList<>(results);
+            for (int index = Math.min(subrings.size(), results.size()) - 1; index >= 0; index--) {
+                SubringQuery query = subrings.get(index);
+                List<ObservedDocument> result = results.get(index);
+                if (isTruncated.test(index) && result.isEmpty()) {
+                    answeredQueries.remove(index);
+                    answers.remove(index);
+                } else if (isTruncated.test(index)) {
+                    int ownCount = result.getFirst().coordinate().equals(query.coordinate()) ? 1 : 0;
+                    answeredQueries.set(index, query.withLimit(Math.min(query.limit(), result.size() - ownCount)));
+                }
+            }
+            new PendingRead(client, invokedAt, answeredQueries).recordResults(answers);
         }
 
         /** Records the result of {@link HistoryRecorder#invokeGet} for a document that exists. */
