@@ -145,7 +145,7 @@ final class FaultInjector {
                 enableFlag(isSlow -> disk.setMaxLatency(isSlow ? random.drawLogUniform(10 * MILLISECOND, SECOND) : 0));
             case HUNG_LOG -> enableFlag(disk::setLogHung);
             case HUNG_STORE -> enableFlag(disk::setStoreHung);
-            case FULL_DISK -> enableFlag(disk::setFull);
+            case FULL_DISK -> fillDisks(node);
             case FAILED_SYNC -> failSync(node, disk);
             case EMPTY_DISK, ROLLED_BACK_DISK ->
                 stopNode(node, () -> diskReplacer.replaceDisk(node, kind == FaultKind.EMPTY_DISK));
@@ -163,9 +163,7 @@ final class FaultInjector {
     }
 
     private Runnable cutClusterPower() {
-        List<SimulatedNode> nodes = cluster.getNodes();
-        for (SimulatedNode node :
-                random.drawElements(nodes, random.nextBoolean() ? nodes.size() : random.nextInt(2, 4))) {
+        for (SimulatedNode node : drawSeveralNodes()) {
             scheduleRepair(stopNode(node, node::cutPower));
         }
         return () -> {};
@@ -194,6 +192,19 @@ final class FaultInjector {
                 node.start();
             }
         };
+    }
+
+    /** Fills the disk of {@code node}, or those of several nodes. They stay full across restarts. */
+    private Runnable fillDisks(SimulatedNode node) {
+        List<SimulatedNode> nodes = random.nextBoolean() ? List.of(node) : drawSeveralNodes();
+        environment.coverage().add("full_disks_on_several_nodes", nodes.size() > 1 ? 1 : 0);
+        return enableFlag(isFull -> nodes.forEach(target -> target.setDiskFull(isFull)));
+    }
+
+    /** Draws all nodes, or two or three. */
+    private List<SimulatedNode> drawSeveralNodes() {
+        List<SimulatedNode> nodes = cluster.getNodes();
+        return random.drawElements(nodes, random.nextBoolean() ? nodes.size() : random.nextInt(2, 4));
     }
 
     private Runnable failSync(SimulatedNode node, SimulatedDisk disk) {

@@ -7,6 +7,7 @@ import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.RootDepths;
 import io.arcstore.node.NodeOptions;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.checks.ClusterChecker;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
@@ -38,6 +39,7 @@ public final class Simulation {
     private final AdminWorkload admin;
     private final DiskReplacer diskReplacer;
     private final FaultInjector faults;
+    private List<SubringQuery> maximumQueries = List.of();
     private final DamageInjector damage;
 
     private Simulation(Environment environment, ClusterConfig config, RandomSource random) {
@@ -92,9 +94,10 @@ public final class Simulation {
         if (!hasFaults || random.drawChance(0.8)) {
             cluster.awaitHealthy();
         }
-        data.start(
-                hasFaults,
-                config.settings().migrationBytesPerSecond() == ClusterSettings.DEFAULT.migrationBytesPerSecond());
+        boolean hasLargeDocuments =
+                config.settings().migrationBytesPerSecond() == ClusterSettings.DEFAULT.migrationBytesPerSecond();
+        data.start(hasFaults, hasLargeDocuments);
+        MaximumWorkload maximum = hasLargeDocuments ? MaximumWorkload.start(cluster) : null;
         if (hasFaults) {
             startFaults();
         }
@@ -106,6 +109,7 @@ public final class Simulation {
         admin.stop();
         cluster.runFor(SECOND);
         data.stop();
+        maximumQueries = maximum == null ? List.of() : maximum.stop();
         for (String outcome : FAILED_OUTCOMES) {
             // A retry whose result may have been evicted has an unknown outcome by design.
             long allowedCount = outcome.equals("write_outcome_unknown")
@@ -146,7 +150,7 @@ public final class Simulation {
     }
 
     private void checkResult() {
-        checker.checkDocuments(data.getRoots());
+        checker.checkDocuments(data.getRoots(), maximumQueries);
         SimulatedClient client = cluster.createClient();
         for (String root : data.getRoots()) {
             client.write(List.of(Mutation.deleteRecursive(root), Mutation.put(root + "/profile", "{}")))

@@ -49,6 +49,8 @@ class SimulationTest {
             "local_reads_checked",
             "cursor_reads",
             "disks_emptied",
+            "full_disks_on_several_nodes",
+            "starts_on_full_disks",
             "disks_rolled_back",
             "disks_replaced_in_majority",
             "unsynced_log_records_dropped",

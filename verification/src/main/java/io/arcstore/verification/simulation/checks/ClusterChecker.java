@@ -58,16 +58,18 @@ public final class ClusterChecker {
      * the same documents. {@code roots} are all roots that were written, and the cluster has converged.
      */
     public void checkDocuments(List<String> roots) {
+        checkDocuments(roots, List.of());
+    }
+
+    /** {@code partialQueries} select, once each, the documents of further roots that do not fit in one reply. */
+    public void checkDocuments(List<String> roots, List<SubringQuery> partialQueries) {
         SimulatedClient client = cluster.createClient();
         List<Document> expected = new ArrayList<>();
+        partialQueries.forEach(query -> expected.addAll(readDocuments(client, query)));
         for (String root : roots) {
             SubringQuery query =
                     SubringQuery.ofDescendants(root, Limits.MAX_COORDINATE_SEGMENTS, MAX_ROOT_DOCUMENTS, false);
-            expected.addAll(client.read(List.of(query))
-                    .awaitValue()
-                    .subrings()
-                    .getFirst()
-                    .documents());
+            expected.addAll(readDocuments(client, query));
             cluster.runFor(20 * MILLISECOND);
             LocalityCheck.checkRead(cluster, client, query);
         }
@@ -84,5 +86,9 @@ public final class ClusterChecker {
         if (!result.isLinearizable()) {
             throw new AssertionError("the verdict on the history is " + result.verdict() + "\n" + result.explanation());
         }
+    }
+
+    private static List<Document> readDocuments(SimulatedClient client, SubringQuery query) {
+        return client.read(List.of(query)).awaitValue().subrings().getFirst().documents();
     }
 }

@@ -18,9 +18,10 @@ import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.ObservedDocument;
 import io.arcstore.verification.history.Operation.Outcome;
 import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.limits.Padding;
+import io.arcstore.verification.limits.ReplyLimit;
 import io.arcstore.verification.simulation.environment.ClientProcess;
 import io.arcstore.verification.simulation.environment.Environment;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -154,7 +155,7 @@ public final class SimulatedClient {
                 .map(document -> new ObservedDocument(
                         document.getCoordinate().toString(),
                         document.getVersion(),
-                        new String(document.getJson(), StandardCharsets.UTF_8).stripTrailing()))
+                        Padding.abbreviateDocument(document.getJson()).stripTrailing()))
                 .toList();
     }
 
@@ -177,7 +178,7 @@ public final class SimulatedClient {
             List<List<ObservedDocument>> results = page.subrings().stream()
                     .map(result -> listDocuments(result.documents()))
                     .toList();
-            pending.recordResults(results);
+            pending.recordResults(results, ReplyLimit.findTruncatedSubrings(page));
             for (int index = 0; index < queries.size(); index++) {
                 int limit = queries.get(index).limit();
                 if (page.subrings().get(index).cursor() == null
@@ -214,7 +215,7 @@ public final class SimulatedClient {
 
     private Operation toOperation(Mutation mutation) {
         String padding = " ".repeat(mutation.kind() == Mutation.Kind.PUT ? paddingBytes.getAsInt() : 0);
-        byte[] json = (Objects.requireNonNullElse(mutation.value(), "") + padding).getBytes(StandardCharsets.UTF_8);
+        byte[] json = Padding.expandValue(Objects.requireNonNullElse(mutation.value(), "") + padding);
         Operation operation = switch (mutation.kind()) {
             case PUT -> Operation.put(mutation.coordinate(), json);
             case PATCH -> Operation.patch(mutation.coordinate(), json);

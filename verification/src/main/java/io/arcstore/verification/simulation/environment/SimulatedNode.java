@@ -17,6 +17,7 @@ public final class SimulatedNode {
     private DiskImage image = DiskImage.EMPTY;
     private @Nullable NodeProcess process;
     private boolean isPoweredOn = true;
+    private boolean isDiskFull;
     private Consumer<NodeProcess> startListener = _ -> {};
 
     public SimulatedNode(String id, Network network, Function<NodePorts, Node> endpointFactory) {
@@ -53,6 +54,8 @@ public final class SimulatedNode {
             recordEvent("start");
             isPoweredOn = true;
             process = new NodeProcess(id, image, network, random, endpointFactory);
+            process.getDisk().setFull(isDiskFull);
+            network.environment.coverage().add("starts_on_full_disks", isDiskFull ? 1 : 0);
             process.getLoop().execute(process.getEndpoint()::start);
             startListener.accept(process);
         }
@@ -78,6 +81,14 @@ public final class SimulatedNode {
     public void setPaused(boolean isPaused) {
         recordEvent(isPaused ? "pause" : "unpause");
         getProcess().getLoop().setPaused(isPaused);
+    }
+
+    /** Applies to the running process and to later ones. */
+    public void setDiskFull(boolean isFull) {
+        isDiskFull = isFull;
+        if (process != null) {
+            process.getDisk().setFull(isFull);
+        }
     }
 
     /** Returns a crash-consistent copy of the data directory. */

@@ -1,0 +1,30 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FullOwnersTest extends Scenario {
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n3", "n1 n2", "n2 n3", "n1 n2 n3 n4 n5 n6"})
+    void anyFullOwnersRefuseGrowthButServeReadsAndDeletesAcrossARestart(String nodeList) {
+        List<String> fullNodeIds = List.of(nodeList.split(" "));
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        fullNodeIds.forEach(nodeId -> enableUntilHealed(cluster.getNode(nodeId)::setDiskFull));
+        cluster.runFor(SECOND);
+        assertThat(awaitErrorCode(client.put(BILLING, NEW_VALUE))).isEqualTo(ErrorCode.DISK_FULL);
+
+        restartNodes(fullNodeIds);
+        cluster.awaitHealthy();
+
+        // An attempt on a connection from before the restart would have an unknown outcome.
+        assertThat(awaitErrorCode(cluster.createClient().put(BILLING, NEW_VALUE)))
+                .isEqualTo(ErrorCode.DISK_FULL);
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(OLD_VALUE);
+        assertThat(awaitErrorCode(client.delete(PROFILE))).isNull();
+    }
+}
