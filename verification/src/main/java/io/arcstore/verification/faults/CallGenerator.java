@@ -19,11 +19,6 @@ final class CallGenerator {
         this.random = random;
     }
 
-    /** Returns the query for every document of {@code root}. */
-    static List<SubringQuery> createFullRead(RootHistory root) {
-        return List.of(SubringQuery.ofDescendants(root.getCoordinate(), 8, 5_000, false));
-    }
-
     List<SubringQuery> createPageRead() {
         return List.of(
                 SubringQuery.ofDocument(resolvePath("profile")),

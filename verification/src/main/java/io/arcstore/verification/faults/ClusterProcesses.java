@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The processes of a local cluster, controlled only through the launcher, {@code cluster.json} and signals. */
 final class ClusterProcesses implements AutoCloseable {
@@ -28,17 +29,17 @@ final class ClusterProcesses implements AutoCloseable {
 
     private final Path launcher;
     private final Path directory;
-    private final boolean hasFirewall;
+    private final Capabilities capabilities;
     private final Findings findings;
     private final Map<String, ProcessHandle> runningNodes = new ConcurrentSkipListMap<>();
     private final Set<String> registeredNodeIds = ConcurrentHashMap.newKeySet();
     private final Thread shutdownHook = new Thread(this::killAllProcesses);
     private volatile Optional<ProcessHandle> gateway = Optional.empty();
 
-    ClusterProcesses(Path launcher, Path directory, boolean hasFirewall, Findings findings) {
+    ClusterProcesses(Path launcher, Path directory, Capabilities capabilities, Findings findings) {
         this.launcher = launcher;
         this.directory = directory;
-        this.hasFirewall = hasFirewall;
+        this.capabilities = capabilities;
         this.findings = findings;
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
@@ -98,17 +99,25 @@ final class ClusterProcesses implements AutoCloseable {
 
     CommandResult tryStartNode(String nodeId) {
         int port = getPort(nodeId);
-        if (hasFirewall && registeredNodeIds.add(nodeId)) {
+        if (capabilities.hasFirewall() && registeredNodeIds.add(nodeId)) {
             Firewall.registerNode(port);
         }
-        CommandResult result =
-                runLauncher(hasFirewall ? Firewall.getCommandPrefix(port) : List.of(), "cluster", "start-node", nodeId);
+        CommandResult result = runLauncher(
+                capabilities.hasFirewall() ? Firewall.getCommandPrefix(port) : List.of(),
+                "cluster",
+                "start-node",
+                nodeId);
         trackProcess(nodeId);
         return result;
     }
 
-    /** Sends SIGKILL to all of {@code nodeIds} before it waits for any. */
+    /** Sends SIGKILL to all of {@code nodeIds} before it waits for any. Each must not have exited by itself. */
     void killNodes(Collection<String> nodeIds) {
+        checkForCrashes();
+        killNodesIfRunning(nodeIds);
+    }
+
+    void killNodesIfRunning(Collection<String> nodeIds) {
         stopNodes(nodeIds, ProcessHandle::destroyForcibly);
     }
 
@@ -153,6 +162,20 @@ final class ClusterProcesses implements AutoCloseable {
         });
     }
 
+    /** Requires {@code cluster scrub} to report that nothing remains damaged. The cluster has recovered. */
+    void checkScrub() {
+        CommandResult result = runLauncher("cluster", "scrub", "--json");
+        findings.logEvent("scrub: " + result.standardOutput().strip());
+        // File checksums detect every injected fault, so replicas that differ have diverged for another reason.
+        boolean isClean = result.isSuccess()
+                && JsonMapper.shared()
+                                .readTree(result.standardOutput())
+                                .required("mismatch_count")
+                                .asLong()
+                        == 0;
+        findings.checkPromise(Promise.REPAIR, isClean, result::toString);
+    }
+
     boolean isNodeRunning(String nodeId) {
         ProcessHandle process = runningNodes.get(nodeId);
         return process != null && isRunning(process);
@@ -173,7 +196,11 @@ final class ClusterProcesses implements AutoCloseable {
         return ClientOptions.of(file.seeds(), file.token());
     }
 
-    ClusterFile.Node getNode(String nodeId) {
+    Path getDataDirectory(String nodeId) {
+        return Path.of(getNode(nodeId).dataDirectory());
+    }
+
+    private ClusterFile.Node getNode(String nodeId) {
         return loadClusterFile().nodes().stream()
                 .filter(node -> node.id().equals(nodeId))
                 .findFirst()
@@ -192,14 +219,17 @@ final class ClusterProcesses implements AutoCloseable {
 
     private void killAllProcesses() {
         gateway.ifPresent(ProcessHandle::destroyForcibly);
-        killNodes(List.copyOf(runningNodes.keySet()));
+        killNodesIfRunning(List.copyOf(runningNodes.keySet()));
     }
 
-    /** The firewall identifies a node by its group id, which only {@link #tryStartNode} sets. */
+    /** Restarts the nodes if they need a volume, or the group id for the firewall that only {@link #tryStartNode} sets. */
     private void trackNewNodes(List<String> nodeIds) {
         nodeIds.forEach(this::trackProcess);
-        if (hasFirewall) {
+        if (!capabilities.equals(Capabilities.NONE)) {
             killNodes(nodeIds);
+            if (capabilities.canMount()) {
+                nodeIds.forEach(nodeId -> new NodeVolume(getDataDirectory(nodeId)).mountImage());
+            }
             startNodes(nodeIds);
         }
     }

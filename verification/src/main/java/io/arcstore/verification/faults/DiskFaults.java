@@ -27,11 +27,18 @@ final class DiskFaults {
     }
 
     static void deleteCopy(Path dataDirectory) {
-        deleteDirectory(getCopyDirectory(dataDirectory));
+        deletePath(getCopyDirectory(dataDirectory));
     }
 
-    static void deleteDirectory(Path directory) {
-        CommandResult.runChecked("rm", "-rf", "--", directory.toString());
+    static void deletePath(Path path) {
+        CommandResult.runChecked("rm", "-rf", "--", path.toString());
+    }
+
+    /** Keeps {@code directory} itself, which can be a mount point. */
+    static void clearDirectory(Path directory) {
+        if (Files.exists(directory)) {
+            CommandResult.runChecked("find", directory.toString(), "-mindepth", "1", "-delete");
+        }
     }
 
     /** Flips bits in, truncates or deletes one file of the stores, and returns what it did. */
@@ -76,7 +83,7 @@ final class DiskFaults {
     }
 
     private static void replaceDirectory(Path source, Path target) {
-        deleteDirectory(target);
-        CommandResult.runChecked("cp", "-a", "--", source.toString(), target.toString());
+        clearDirectory(target);
+        CommandResult.runChecked("cp", "-aT", "--", source.toString(), target.toString());
     }
 }

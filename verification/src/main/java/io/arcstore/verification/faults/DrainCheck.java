@@ -27,8 +27,7 @@ record DrainCheck(
 
     /** Runs one drain of the kind {@code fault}. Only DRAIN_NODE uses {@code nodeId}; the others drain all nodes. */
     void runDrain(Fault fault, String nodeId) {
-        findings.incrementCount("faults " + fault);
-        findings.logEvent(fault == Fault.DRAIN_NODE ? fault + " " + nodeId : fault.toString());
+        findings.recordFault(fault, fault == Fault.DRAIN_NODE ? List.of(nodeId) : List.of());
         Topology oldTopology = observer.confirmTopology();
         String stalePeerId = switch (fault) {
             case DRAIN_WITH_PAUSED_PEER -> injector.injectFault(Fault.PAUSE);
@@ -84,7 +83,7 @@ record DrainCheck(
     private void checkFence(RootHistory root, List<ObservedDocument> expectedDocuments) {
         Optional<ErrorCode> writeError = workload.putProfile(root);
         boolean isReadable = workload.getClient()
-                .sendRead(root, CallGenerator.createFullRead(root))
+                .sendRead(root, root.getCoveringQueries())
                 .join()
                 .isPresent();
         boolean isUnchanged = workload.getClient().readAllDocuments(root).equals(expectedDocuments);

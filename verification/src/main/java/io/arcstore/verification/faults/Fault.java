@@ -19,6 +19,17 @@ enum Fault {
     EMPTY_DISK(Category.DISK),
     OLD_DISK(Category.DISK),
     CORRUPT_FILE(Category.DISK),
+    /** Bit flips at random offsets in the tables and logs of all owners of an arc but one. */
+    DAMAGE_RUNNING_NODES(Category.DAMAGE),
+    DAMAGE_STOPPED_NODES(Category.DAMAGE),
+    /** A bit flip in a different document on each owner of an arc, running or stopped. */
+    DAMAGE_ALL_TABLES(Category.DAMAGE),
+    DAMAGE_ALL_LOGS(Category.DAMAGE),
+    /** Maximum-size documents are stored until some disks are full. */
+    DISK_FILLED_BY_WRITES(Category.SPACE),
+    /** Another program takes the last free byte of some disks. */
+    DISK_FILLED_EXTERNALLY(Category.SPACE),
+    MAXIMUM_REQUESTS(Category.LOAD),
     ADD_NODE(Category.MEMBERSHIP),
     REMOVE_NODE(Category.MEMBERSHIP),
     REPLACE_NODE(Category.MEMBERSHIP),
@@ -35,6 +46,9 @@ enum Fault {
         PROCESS,
         NETWORK,
         DISK,
+        DAMAGE,
+        SPACE,
+        LOAD,
         MEMBERSHIP,
         DRAIN
     }
@@ -51,6 +65,10 @@ enum Fault {
 
     boolean needsFirewall() {
         return category == Category.NETWORK || this == DRAIN_WITH_ISOLATED_PEER;
+    }
+
+    boolean needsMount() {
+        return category == Category.SPACE;
     }
 
     /** Returns whether the fault leaves all disks and the topology intact, so that any number of them can overlap. */

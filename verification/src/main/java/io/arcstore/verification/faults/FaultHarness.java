@@ -72,11 +72,9 @@ public final class FaultHarness implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        // The script sets this property only inside a private network namespace.
-        boolean hasFirewall = Boolean.getBoolean("arcstore.faults.firewall");
-        List<Fault> enabledFaults = faults.stream()
-                .filter(fault -> hasFirewall || !fault.needsFirewall())
-                .toList();
+        Capabilities available = Capabilities.readSystemProperties();
+        List<Fault> enabledFaults =
+                faults.stream().filter(available::allowsFault).toList();
         if (enabledFaults.isEmpty() || callsPerSecond <= 0) {
             System.err.println("expected a positive --rate and --faults that can run; got " + callsPerSecond + " and "
                     + enabledFaults);
@@ -84,7 +82,9 @@ public final class FaultHarness implements Callable<Integer> {
         }
 
         findings.logEvent("seed " + seed + ", directory " + cluster.getOutputDirectory() + ", faults " + enabledFaults);
-        try (ClusterProcesses processes = cluster.createProcesses(hasFirewall, findings)) {
+        Capabilities used =
+                new Capabilities(available.hasFirewall(), enabledFaults.stream().anyMatch(Fault::needsMount));
+        try (ClusterProcesses processes = cluster.createProcesses(used, findings)) {
             processes.startCluster(List.of(), nodeCount, cluster.getBasePort());
             runFaults(processes, enabledFaults);
         } catch (NoProgressException failure) {
@@ -104,6 +104,7 @@ public final class FaultHarness implements Callable<Integer> {
                 observer.setMaxArcBytes(MAX_ARC_BYTES);
                 new FaultSchedule(processes, observer, workload, enabledFaults, seed, findings)
                         .runRounds(durationSeconds == null ? null : Duration.ofSeconds(durationSeconds));
+                processes.checkScrub();
                 Topology topology = observer.confirmTopology();
                 findings.addCount("epochs", topology.getEpoch());
                 findings.addCount("arcs at the end", topology.getPlacements().size());

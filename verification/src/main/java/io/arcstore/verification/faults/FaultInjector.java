@@ -43,8 +43,7 @@ final class FaultInjector {
         List<String> targetIds = shuffledIds.subList(0, targetCount);
         List<String> otherIds = shuffledIds.subList(targetCount, shuffledIds.size());
         String nodeId = targetIds.getFirst();
-        findings.incrementCount("faults " + fault);
-        findings.logEvent(fault + " " + targetIds);
+        findings.recordFault(fault, targetIds);
         isPartitioned |= fault.needsFirewall();
         switch (fault) {
             case KILL, KILL_MAJORITY, KILL_ALL -> {
@@ -98,7 +97,8 @@ final class FaultInjector {
     /** Kills a node that is no longer needed, and deletes its files. */
     void destroyNode(String nodeId) {
         eraseDisk(nodeId);
-        DiskFaults.deleteCopy(getDataDirectory(nodeId));
+        DiskFaults.deleteCopy(processes.getDataDirectory(nodeId));
+        new NodeVolume(processes.getDataDirectory(nodeId)).deleteImage();
     }
 
     /** Drops each link from a source to a destination with {@code probability}, and returns the dropped links. */
@@ -117,12 +117,12 @@ final class FaultInjector {
 
     private void eraseDisk(String nodeId) {
         processes.killNodes(List.of(nodeId));
-        DiskFaults.deleteDirectory(getDataDirectory(nodeId));
+        DiskFaults.clearDirectory(processes.getDataDirectory(nodeId));
     }
 
     /** Restores a copy from an earlier round, or one that is two seconds old. */
     private void restoreOldDisk(String nodeId) {
-        Path dataDirectory = getDataDirectory(nodeId);
+        Path dataDirectory = processes.getDataDirectory(nodeId);
         if (random.nextBoolean() || !DiskFaults.hasCopy(dataDirectory)) {
             processes.sendSignal(nodeId, "STOP");
             Waits.sleep(Duration.ofMillis(100)); // A thread stops only after its current system call.
@@ -140,16 +140,14 @@ final class FaultInjector {
      */
     private void runOnCorruptFile(String nodeId) {
         processes.killNodes(List.of(nodeId));
-        findings.logEvent(DiskFaults.corruptFile(getDataDirectory(nodeId), new SplittableRandom(random.nextLong())));
+        findings.logEvent(
+                DiskFaults.corruptFile(processes.getDataDirectory(nodeId), new SplittableRandom(random.nextLong())));
         processes.tryStartNode(nodeId);
         Waits.sleep(Duration.ofSeconds(5));
         String outcome = processes.isNodeRunning(nodeId) ? "kept running" : "stopped";
         findings.incrementCount("nodes that " + outcome + " on a corrupt file");
         findings.logEvent(nodeId + " " + outcome + "; erasing its disk");
+        processes.killNodesIfRunning(List.of(nodeId));
         eraseDisk(nodeId);
-    }
-
-    private Path getDataDirectory(String nodeId) {
-        return Path.of(processes.getNode(nodeId).dataDirectory());
     }
 }

@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs rounds of faults in a seeded order. A round injects one main fault and up to two transient ones, removes them,
- * and requires complete recovery. It damages at most one disk, so a current copy of each acknowledged write survives.
+ * and requires complete recovery. An intact, current copy of each acknowledged write survives every round.
  */
 final class FaultSchedule {
+    private static final Duration MAXIMUM_LOAD_DURATION = Duration.ofSeconds(5);
+
+    private final ClusterProcesses processes;
     private final ClusterObserver observer;
     private final Workload workload;
     private final Findings findings;
@@ -22,6 +25,7 @@ final class FaultSchedule {
     private final FaultInjector injector;
     private final MembershipChanger membership;
     private final DrainCheck drainCheck;
+    private @Nullable MaximumLoad lastMaximumLoad;
 
     FaultSchedule(
             ClusterProcesses processes,
@@ -30,6 +34,7 @@ final class FaultSchedule {
             List<Fault> faults,
             long seed,
             Findings findings) {
+        this.processes = processes;
         this.observer = observer;
         this.workload = workload;
         this.findings = findings;
@@ -63,38 +68,90 @@ final class FaultSchedule {
     }
 
     private void runRound(Fault fault) {
-        int initialKillCount = injector.getKillCount();
         switch (fault.getCategory()) {
             case PROCESS, NETWORK -> {
                 injector.injectFault(fault);
                 waitRandomDuration();
                 injectTransientFaults(0);
+                removeFaults(false);
             }
             case DISK -> {
                 // The transient faults come first, so that the damaged disk can be one of only two current copies.
                 injectTransientFaults(1);
                 injector.injectFault(fault);
+                removeFaults(true);
             }
-            case MEMBERSHIP -> {
-                observer.throttleMigration();
-                membership.beginChange(fault);
-                injectTransientFaults(1);
-            }
-            case DRAIN -> {
-                drainCheck.runDrain(fault, nodeIds.get(random.nextInt(nodeIds.size())));
-                return;
-            }
+            case DAMAGE -> runDamageRound(fault);
+            case SPACE -> runFullDiskRound(fault);
+            case LOAD -> runMaximumLoadRound();
+            case MEMBERSHIP -> runMembershipRound(fault);
+            case DRAIN -> drainCheck.runDrain(fault, nodeIds.get(random.nextInt(nodeIds.size())));
         }
-        if (fault.getCategory() == Fault.Category.DISK || random.nextInt(3) == 0) {
+    }
+
+    private void runDamageRound(Fault fault) {
+        DamageInjector damage = new DamageInjector(processes, observer, workload, random, findings);
+        damage.injectDamage(fault);
+        injector.restartNodes();
+        injectTransientFaults(0);
+        removeFaults(false);
+        observer.waitUntilRecovered();
+        damage.checkRepair();
+    }
+
+    /** At least one node restarts on its full disk. */
+    private void runFullDiskRound(Fault fault) {
+        List<String> shuffledIds = new ArrayList<>(nodeIds);
+        Collections.shuffle(shuffledIds, random);
+        List<String> targetIds = shuffledIds.subList(0, random.nextInt(shuffledIds.size()) + 1);
+        FullDiskCheck check = new FullDiskCheck(processes, targetIds, workload, findings);
+        check.fillDisks(fault);
+        check.checkService();
+        findings.recordFault(Fault.KILL, targetIds.subList(0, 1));
+        processes.killNodes(targetIds.subList(0, 1));
+        injectTransientFaults(0);
+        removeFaults(false);
+        check.checkService();
+        check.freeSpace();
+    }
+
+    /** The documents stay for the following rounds, until the next one of this kind. */
+    private void runMaximumLoadRound() {
+        if (lastMaximumLoad != null) {
+            lastMaximumLoad.deleteDocuments();
+        }
+        findings.recordFault(Fault.MAXIMUM_REQUESTS, List.of());
+        MaximumLoad load = new MaximumLoad(workload, random, findings);
+        lastMaximumLoad = load;
+        load.checkEachCall();
+        load.sendCallsDuring(() -> {
+            Waits.sleep(MAXIMUM_LOAD_DURATION);
+            injectTransientFaults(1);
+            removeFaults(false);
+            Waits.sleep(MAXIMUM_LOAD_DURATION);
+        });
+    }
+
+    private void runMembershipRound(Fault fault) {
+        int initialKillCount = injector.getKillCount();
+        observer.throttleMigration();
+        membership.beginChange(fault);
+        injectTransientFaults(1);
+        removeFaults(false);
+        if (fault == Fault.REPLACE_DEAD_NODE && injector.getKillCount() > initialKillCount) {
+            membership.recoverFromDeadNode(observer);
+        }
+        observer.restoreMigrationRate();
+    }
+
+    /** If {@code alwaysRestartsFirst}, and otherwise one time in three, killed nodes start under the remaining faults. */
+    private void removeFaults(boolean alwaysRestartsFirst) {
+        if (alwaysRestartsFirst || random.nextInt(3) == 0) {
             findings.logEvent("restarting the killed nodes");
             injector.restartNodes();
             waitRandomDuration();
         }
         injector.removeAllFaults();
-        if (fault == Fault.REPLACE_DEAD_NODE && injector.getKillCount() > initialKillCount) {
-            membership.recoverFromDeadNode(observer);
-        }
-        observer.restoreMigrationRate();
     }
 
     private void injectTransientFaults(int minCount) {

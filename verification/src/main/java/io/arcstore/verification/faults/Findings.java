@@ -2,6 +2,7 @@ package io.arcstore.verification.faults;
 
 import java.io.PrintStream;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,11 @@ final class Findings {
 
     void logEvent(String message) {
         output.printf(Locale.ROOT, "%tT.%<tL %9.3f %s%n", System.currentTimeMillis(), getElapsedNanos() / 1e9, message);
+    }
+
+    void recordFault(Fault fault, List<String> nodeIds) {
+        incrementCount("faults " + fault);
+        logEvent(nodeIds.isEmpty() ? fault.toString() : fault + " " + nodeIds);
     }
 
     void addCount(String counter, long amount) {

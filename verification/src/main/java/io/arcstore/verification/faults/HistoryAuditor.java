@@ -23,7 +23,7 @@ final class HistoryAuditor implements AutoCloseable {
     private final RecordingClient client;
     private final Path outputDirectory;
     private final Findings findings;
-    private final Queue<RootHistory> retiredRoots = new ConcurrentLinkedQueue<>();
+    private final Queue<RootHistory> roots = new ConcurrentLinkedQueue<>();
     private final Set<String> failedRoots = ConcurrentHashMap.newKeySet();
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
 
@@ -33,13 +33,18 @@ final class HistoryAuditor implements AutoCloseable {
         this.findings = findings;
     }
 
+    /** Includes {@code root} in the final read and check only. */
+    void addRoot(RootHistory root) {
+        roots.add(root);
+    }
+
     void retireRoot(RootHistory root) {
-        retiredRoots.add(root);
+        addRoot(root);
         executor.execute(() -> checkRoot(root));
     }
 
     void readAllRoots() {
-        retiredRoots.parallelStream().forEach(root -> {
+        roots.parallelStream().forEach(root -> {
             client.readAllDocuments(root);
             findings.addEvidence(Promise.DURABILITY, 1);
         });
@@ -49,7 +54,7 @@ final class HistoryAuditor implements AutoCloseable {
         executor.close();
         findings.addEvidence(
                 Promise.HISTORY,
-                retiredRoots.parallelStream().mapToLong(this::checkRoot).sum());
+                roots.parallelStream().mapToLong(this::checkRoot).sum());
     }
 
     @Override

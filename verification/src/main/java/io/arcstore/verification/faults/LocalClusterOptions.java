@@ -22,7 +22,7 @@ final class LocalClusterOptions {
     }
 
     /** Refuses an existing directory, because the faults destroy data. */
-    ClusterProcesses createProcesses(boolean hasFirewall, Findings findings) throws IOException {
+    ClusterProcesses createProcesses(Capabilities capabilities, Findings findings) throws IOException {
         if (Files.exists(outputDirectory)) {
             throw new IOException("--directory " + outputDirectory + " exists; expected a new directory");
         }
@@ -30,6 +30,6 @@ final class LocalClusterOptions {
                 Path.of(System.getProperty("arcstore.launcher", "arcstore")).toRealPath();
         Path clusterDirectory =
                 Files.createDirectories(outputDirectory).toRealPath().resolve("cluster");
-        return new ClusterProcesses(launcher, clusterDirectory, hasFirewall, findings);
+        return new ClusterProcesses(launcher, clusterDirectory, capabilities, findings);
     }
 }

@@ -44,8 +44,7 @@ final class MembershipChanger {
             change = Fault.ADD_NODE;
         }
         String nodeId = nodeIds.get(random.nextInt(nodeIds.size()));
-        findings.incrementCount("faults " + change);
-        findings.logEvent(change == Fault.ADD_NODE ? change.toString() : change + " " + nodeId);
+        findings.recordFault(change, change == Fault.ADD_NODE ? List.of() : List.of(nodeId));
         switch (change) {
             case ADD_NODE -> addNode();
             case REMOVE_NODE -> runCommand("node", "remove", nodeId);

@@ -39,7 +39,7 @@ final class OverloadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (ClusterProcesses processes = cluster.createProcesses(false, findings)) {
+        try (ClusterProcesses processes = cluster.createProcesses(Capabilities.NONE, findings)) {
             processes.startCluster(List.of("taskset", "-c", cpus), 3, cluster.getBasePort());
             try (PageLoad load = new PageLoad(processes.getClientOptions(), clientCount)) {
                 long peakRate = findPeakRate(load);

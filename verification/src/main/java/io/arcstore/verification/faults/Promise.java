@@ -3,14 +3,17 @@ package io.arcstore.verification.faults;
 /** What a run checks. One linearizability check covers four promises, since a violation of any of them is a wrong answer. */
 enum Promise {
     HISTORY("P1, P2, P7, P8", "operations are linearizable, with no refused or repeated write applied"),
-    DURABILITY("P1", "roots were read completely after the last fault"),
+    DURABILITY("P1, P9", "roots were read completely after the last fault"),
     LOCALITY("P3", "page reads reached only owners"),
     DRAIN("P4", "roots refused writes and stayed readable and unchanged during a drain"),
     RESUME("P5", "resumes were refused for a peer that was behind or for a backlog"),
     EPOCH("P6", "writes that carried a superseded epoch were not accepted"),
+    STABILITY("P9 stability", "times a process was still running when it should be"),
+    REPAIR("P9 repair", "scrubs left nothing damaged"),
+    FULL_DISKS("P9 full disks", "roots served a read and a delete after a refusal with DISK_FULL"),
+    LIMITS("P9 limits", "maximum-size calls succeeded when they had to"),
     CURSORS("cursors", "paged reads and exports returned every document exactly once"),
     PROGRESS("progress", "times the cluster recovered completely after its faults were removed"),
-    STABILITY("stability", "times a process was still running when it should be"),
     OVERLOAD("overload", "conditions on throughput, refusals and latency were met");
 
     private final String label;

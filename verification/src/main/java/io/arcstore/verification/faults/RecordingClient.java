@@ -10,6 +10,7 @@ import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.ObservedDocument;
 import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.limits.ReplyLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -112,11 +113,28 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
 
     /** Reads every document of {@code root}, and retries until that succeeds. */
     List<ObservedDocument> readAllDocuments(RootHistory root) {
-        List<SubringQuery> queries = CallGenerator.createFullRead(root);
+        return root.getCoveringQueries().stream()
+                .flatMap(query -> readUntilAnswered(root, List.of(query)).getFirst().stream())
+                .toList();
+    }
+
+    void deleteAllDocuments(RootHistory root) {
+        writeUntilApplied(root, () -> List.of(Mutation.deleteRecursive(root.getCoordinate())));
+    }
+
+    /** Sends writes from {@code writeFactory} until one is acknowledged. */
+    void writeUntilApplied(RootHistory root, Supplier<List<Mutation>> writeFactory) {
+        Waits.waitUntilEmpty(
+                "a write to " + root.getCoordinate(),
+                () -> sendWrite(root, writeFactory.get()).join().stream()
+                        .map(ErrorCode::name)
+                        .toList());
+    }
+
+    List<List<ObservedDocument>> readUntilAnswered(RootHistory root, List<SubringQuery> queries) {
         return Waits.retryUntilSuccess("a read of " + root.getCoordinate(), () -> {
             HistoryRecorder.PendingRead read = root.getRecorder().invokeRead(name, queries);
-            return recordPage(root, read, client.read(root.getCoordinate(), toSubrings(root, queries)))
-                    .getFirst();
+            return recordPage(root, read, client.read(root.getCoordinate(), toSubrings(root, queries)));
         });
     }
 
@@ -125,7 +143,7 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
                 .map(subring ->
                         subring.documents().stream().map(root::observeDocument).toList())
                 .toList();
-        read.recordResults(results);
+        read.recordResults(results, ReplyLimit.findTruncatedSubrings(page));
         findings.incrementCount("reads answered");
         return results;
     }
@@ -133,7 +151,9 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
     private void checkRefusal(ErrorCode code, List<?> request, Throwable failure) {
         if (!REFUSAL_CODES.contains(code)) {
             findings.addViolation(
-                    Promise.HISTORY, "the valid call " + request + " failed with " + code + ": " + failure);
+                    Promise.HISTORY,
+                    "the valid call with " + request.size() + " parts from " + request.getFirst() + " failed with "
+                            + code + ": " + failure);
         }
     }
 

@@ -3,7 +3,9 @@ package io.arcstore.verification.faults;
 import io.arcstore.routing.Document;
 import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.history.ObservedDocument;
-import java.nio.charset.StandardCharsets;
+import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.limits.Padding;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -35,11 +37,13 @@ final class RootHistory {
     private final AtomicInteger lastOrderId = new AtomicInteger(12);
     private final Map<String, Long> observedVersions = new ConcurrentHashMap<>();
     private final Map<ObservedDocument, ObservedDocument> internedDocuments = new ConcurrentHashMap<>();
+    private volatile List<SubringQuery> coveringQueries;
 
     RootHistory(String coordinate, boolean isGiant, LongSupplier clock) {
         this.coordinate = coordinate;
         this.isGiant = isGiant;
         this.recorder = new HistoryRecorder(clock);
+        this.coveringQueries = List.of(SubringQuery.ofDescendants(coordinate, 8, 5_000, false));
     }
 
     String getCoordinate() {
@@ -52,6 +56,15 @@ final class RootHistory {
 
     HistoryRecorder getRecorder() {
         return recorder;
+    }
+
+    /** Returns queries that together select every document, and of which each fits in one reply. */
+    List<SubringQuery> getCoveringQueries() {
+        return coveringQueries;
+    }
+
+    void setCoveringQueries(List<SubringQuery> queries) {
+        coveringQueries = queries;
     }
 
     boolean tryBeginCall() {
@@ -101,14 +114,14 @@ final class RootHistory {
     }
 
     static byte[] encodeValue(String value) {
-        return value.replace(EMPTY_PADDING, PADDING).getBytes(StandardCharsets.UTF_8);
+        return Padding.expandValue(value.replace(EMPTY_PADDING, PADDING));
     }
 
     ObservedDocument observeDocument(Document document) {
         ObservedDocument observed = new ObservedDocument(
                 document.getCoordinate().toString(),
                 document.getVersion(),
-                new String(document.getJson(), StandardCharsets.UTF_8).replace(PADDING, EMPTY_PADDING));
+                Padding.abbreviateDocument(document.getJson()).replace(PADDING, EMPTY_PADDING));
         observeVersion(observed.coordinate(), observed.version());
         return internedDocuments.computeIfAbsent(observed, _ -> observed);
     }

@@ -41,6 +41,7 @@ final class Workload implements AutoCloseable {
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final ReentrantReadWriteLock suspensionLock = new ReentrantReadWriteLock(true);
     private final CompletableFuture<Void> sender;
+    private final AtomicInteger lastAuditedRootId = new AtomicInteger();
     private int lastRootId;
     private volatile boolean isStopped;
 
@@ -77,6 +78,14 @@ final class Workload implements AutoCloseable {
 
     List<RootHistory> getActiveRoots() {
         return List.copyOf(activeRoots);
+    }
+
+    /** Returns a new root in {@code collection} that gets no random calls, and is read and checked at the end. */
+    RootHistory createAuditedRoot(String collection) {
+        RootHistory root = new RootHistory(
+                collection + "/" + seed + "-" + lastAuditedRootId.incrementAndGet(), false, findings::getElapsedNanos);
+        auditor.addRoot(root);
+        return root;
     }
 
     /** Returns a client with the longest timeout. */
@@ -135,7 +144,8 @@ final class Workload implements AutoCloseable {
         clients.forEach(client -> client.client().close());
     }
 
-    private CompletableFuture<Void> startThread(Runnable task) {
+    /** Runs {@code task} on a new thread, and reports its failure as a violation. */
+    CompletableFuture<Void> startThread(Runnable task) {
         return CompletableFuture.runAsync(task, Thread.ofPlatform().daemon()::start)
                 .exceptionally(failure -> {
                     findings.addViolation(Promise.PROGRESS, "a workload thread stopped: " + failure);

@@ -1,0 +1,163 @@
+package io.arcstore.verification.faults;
+
+import io.arcstore.verification.faults.StoreFiles.Location;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.limits.Padding;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * Flips bits in the files of several owners of one new root, so that an intact copy of every document remains.
+ *
+ * <p>Damage at random offsets spares one owner. Damage to all owners hits a different document on each. Those documents
+ * hold random text, which compression leaves as it is, so a search finds them without knowledge of the file formats.
+ */
+final class DamageInjector {
+    /** More than a block of a table, so that no block holds two of the documents. */
+    private static final int TEXT_LENGTH = 32 << 10;
+
+    private static final int MAX_DAMAGED_TABLES = 3;
+
+    private final ClusterProcesses processes;
+    private final ClusterObserver observer;
+    private final RecordingClient client;
+    private final Findings findings;
+    private final RandomGenerator random;
+    private final RootHistory root;
+    private int flipCount;
+
+    DamageInjector(
+            ClusterProcesses processes,
+            ClusterObserver observer,
+            Workload workload,
+            RandomGenerator random,
+            Findings findings) {
+        this.processes = processes;
+        this.observer = observer;
+        this.client = workload.getClient();
+        this.findings = findings;
+        this.random = new SplittableRandom(random.nextLong());
+        this.root = workload.createAuditedRoot("damaged");
+    }
+
+    /** Injects {@code fault}, and leaves the nodes that it stopped for the caller to start. */
+    void injectDamage(Fault fault) {
+        List<String> ownerIds = new ArrayList<>(listOwnerIds());
+        Collections.shuffle(ownerIds, random);
+        switch (fault) {
+            case DAMAGE_RUNNING_NODES, DAMAGE_STOPPED_NODES ->
+                damageRandomOffsets(fault, ownerIds.subList(1, ownerIds.size()));
+            case DAMAGE_ALL_TABLES -> damageAllTables(ownerIds);
+            case DAMAGE_ALL_LOGS -> damageAllLogs(ownerIds);
+            default -> throw new IllegalArgumentException("fault " + fault + " has category " + fault.getCategory());
+        }
+        if (flipCount == 0) {
+            throw new NoProgressException(fault + " found no file with " + root.getCoordinate() + " on " + ownerIds);
+        }
+    }
+
+    /** Reads the damaged root, and scrubs, so that no latent damage coincides with a later fault. */
+    void checkRepair() {
+        client.readAllDocuments(root);
+        processes.checkScrub();
+    }
+
+    private void damageRandomOffsets(Fault fault, List<String> nodeIds) {
+        flushTables(nodeIds, storeMarker("flushed"));
+        String marker = storeMarker("logged");
+        findings.recordFault(fault, nodeIds);
+        if (fault == Fault.DAMAGE_STOPPED_NODES) {
+            processes.killNodes(nodeIds);
+        }
+        for (String nodeId : nodeIds) {
+            Path dataDirectory = processes.getDataDirectory(nodeId);
+            List<Path> tables = new ArrayList<>(StoreFiles.TABLES.listFiles(dataDirectory));
+            Collections.shuffle(tables, random);
+            tables.stream()
+                    .limit(MAX_DAMAGED_TABLES)
+                    .forEach(table -> flipBitBefore(
+                            StoreFiles.TABLES,
+                            new Location(table, table.toFile().length())));
+            // Segments are preallocated and reused, so only the bytes before a recent write are known to be in use.
+            StoreFiles.LOG_SEGMENTS
+                    .findText(dataDirectory, marker)
+                    .forEach(end -> flipBitBefore(StoreFiles.LOG_SEGMENTS, end));
+        }
+    }
+
+    private void damageAllTables(List<String> ownerIds) {
+        List<String> markers = ownerIds.stream().map(this::storeMarker).toList();
+        flushTables(ownerIds, markers.getLast());
+        killSomeNodes(ownerIds);
+        findings.recordFault(Fault.DAMAGE_ALL_TABLES, ownerIds);
+        damageMarkers(StoreFiles.TABLES, ownerIds, markers);
+    }
+
+    /** Every owner is killed, before or after its damage, so that each must replay its damaged log. */
+    private void damageAllLogs(List<String> ownerIds) {
+        List<String> markers = ownerIds.stream().map(this::storeMarker).toList();
+        killSomeNodes(ownerIds);
+        findings.recordFault(Fault.DAMAGE_ALL_LOGS, ownerIds);
+        damageMarkers(StoreFiles.LOG_SEGMENTS, ownerIds, markers);
+        processes.killNodes(ownerIds);
+    }
+
+    /** Restarts the nodes, which makes them take a checkpoint, and waits until their tables hold {@code marker}. */
+    private void flushTables(List<String> nodeIds, String marker) {
+        processes.killNodes(nodeIds);
+        processes.startNodes(nodeIds);
+        observer.waitUntilRecovered();
+        Waits.waitUntilEmpty(
+                "a table with " + root.getCoordinate(),
+                () -> listOwnerIds().stream()
+                        .filter(nodeIds::contains)
+                        .filter(nodeId -> StoreFiles.TABLES
+                                .findText(processes.getDataDirectory(nodeId), marker)
+                                .isEmpty())
+                        .toList());
+    }
+
+    private void killSomeNodes(List<String> nodeIds) {
+        processes.killNodes(nodeIds.subList(0, random.nextInt(nodeIds.size() + 1)));
+    }
+
+    private List<String> listOwnerIds() {
+        return DirectCaller.findArc(observer.confirmTopology(), root.getCoordinate())
+                .owners();
+    }
+
+    /** Stores random text in the child {@code segment} of the root, and returns it. */
+    private String storeMarker(String segment) {
+        String text = Padding.drawText(random, TEXT_LENGTH);
+        client.writeUntilApplied(
+                root, () -> List.of(Mutation.put(root.getCoordinate() + "/" + segment, "\"" + text + "\"")));
+        return text;
+    }
+
+    private void damageMarkers(StoreFiles files, List<String> nodeIds, List<String> markers) {
+        findings.logEvent("running during the damage: "
+                + nodeIds.stream().filter(processes::isNodeRunning).toList());
+        for (int index = 0; index < nodeIds.size(); index++) {
+            files.findText(processes.getDataDirectory(nodeIds.get(index)), markers.get(index))
+                    .forEach(location -> flipBit(files, location));
+        }
+    }
+
+    private void flipBitBefore(StoreFiles files, Location end) {
+        if (end.offset() > 0) {
+            flipBit(files, new Location(end.file(), random.nextLong(end.offset())));
+        }
+    }
+
+    private void flipBit(StoreFiles files, Location location) {
+        if (location.flipBit(random.nextInt(Byte.SIZE))) {
+            flipCount++;
+            findings.incrementCount("bits flipped in " + files);
+            findings.logEvent("flipped a bit in " + location.file() + " at offset " + location.offset());
+        }
+    }
+}
