@@ -4,6 +4,7 @@ import io.arcstore.cli.console.Table;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
+import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Member;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Topology;
@@ -32,6 +33,12 @@ public final class StatusCommand extends ClientCommand {
         StringJoiner lines = new StringJoiner("\n");
         lines.add("Epoch " + status.getEpoch() + ", migration backlog "
                 + summary.backlog().getTotalRecords() + " records");
+        if (status.topology().getSettings().isUnreplicatedByDefault()) {
+            lines.add("Each document has one copy; "
+                    + (status.nodes().size() < ClusterSettings.DEFAULT.replicationFactor()
+                            ? "it gets three once the cluster has three nodes"
+                            : "'cluster set --replication-factor 3' adds two"));
+        }
         if (status.isDraining()) {
             lines.add("Draining: "
                     + String.join(", ", status.topology().getCluster().drainedNodeIds()));

@@ -39,7 +39,8 @@ final class DiskReplacer {
     void replaceDisk(SimulatedNode node, boolean isEmpty) {
         damagedNodeIds.removeIf(cluster.getInspector()::isRecovered);
         node.kill();
-        if (damagedNodeIds.contains(node.getId()) || damagedNodeIds.size() < getReplicationFactor() / 2) {
+        int otherDamagedCount = damagedNodeIds.size() - (damagedNodeIds.contains(node.getId()) ? 1 : 0);
+        if (otherDamagedCount < getReplicationFactor() / 2) {
             damagedNodeIds.add(node.getId());
             restoreImage(node, isEmpty);
         }
