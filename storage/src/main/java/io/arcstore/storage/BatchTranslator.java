@@ -4,10 +4,12 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.port.StoreOperation.DeleteDocument;
 import io.arcstore.node.port.StoreOperation.DeleteInterval;
 import io.arcstore.node.port.StoreOperation.DeleteMetadata;
+import io.arcstore.node.port.StoreOperation.MarkDamaged;
 import io.arcstore.node.port.StoreOperation.PutDocument;
 import io.arcstore.node.port.StoreOperation.PutMetadata;
 import io.arcstore.node.port.StoreOperation.TrackUsage;
@@ -38,6 +40,7 @@ final class BatchTranslator {
     private final ReadOptions readOptions;
     private final SizeReader sizeReader;
     private final UsageTable usage;
+    private final DamageTable damage;
     private final SpaceReclaimer reclaimer;
     private final EmptyIntervalTracker emptyIntervalTracker;
     private final WriteBatch target;
@@ -62,6 +65,7 @@ final class BatchTranslator {
             ReadOptions readOptions,
             SizeReader sizeReader,
             UsageTable usage,
+            DamageTable damage,
             SpaceReclaimer reclaimer,
             EmptyIntervalTracker emptyIntervalTracker,
             WriteBatch target) {
@@ -69,6 +73,7 @@ final class BatchTranslator {
         this.readOptions = readOptions;
         this.sizeReader = sizeReader;
         this.usage = usage;
+        this.damage = damage;
         this.reclaimer = reclaimer;
         this.emptyIntervalTracker = emptyIntervalTracker;
         this.target = target;
@@ -82,7 +87,7 @@ final class BatchTranslator {
                 case DeleteDocument(long arcId, int lane, Position position) ->
                     changeDocument(arcId, lane, new Change(position, null));
                 case DeleteInterval deletion -> deleteInterval(deletion);
-                case StoreOperation.MarkDamaged mark -> throw new CorruptDataException("cannot store " + mark);
+                case MarkDamaged(int lane, Interval interval) -> damage.markRange(new KeyRange(lane, interval));
                 case PutMetadata(byte[] key, byte[] value) ->
                     target.put(database.metadata(), encodeMetadataKey(key), value);
                 case DeleteMetadata(byte[] key) -> target.delete(database.metadata(), encodeMetadataKey(key));
@@ -106,10 +111,14 @@ final class BatchTranslator {
             }
         }
         usage.writeChanges(target);
+        damage.writeChanges(readOptions, target);
     }
 
     private void changeDocument(long arcId, int lane, Change change) {
         byte[] key = RecordCodec.encodeKey(lane, change.position());
+        if (damage.isActive()) {
+            damage.recordWrite(new KeyRange(lane, Interval.ofDocument(change.position())));
+        }
         Change previous = changes.put(key, change);
         int cachedByteCount = sizeReader.getCache().replaceSize(key, change.getByteCount());
         if (!usage.isTracked(arcId)) {
@@ -137,6 +146,9 @@ final class BatchTranslator {
             int oldByteCount =
                     valueLengths[index] < 0 ? ABSENT : RecordCodec.getByteCount(change.position(), valueLengths[index]);
             recordUsage(uncounted.arcId(), RecordCodec.decodeLane(uncounted.key()), change, oldByteCount);
+            if (valueLengths[index] == SizeReader.UNREADABLE) {
+                usage.invalidateCounter(uncounted.arcId());
+            }
         }
         uncountedChanges.clear();
     }
@@ -170,8 +182,11 @@ final class BatchTranslator {
         byte[] startKey = range.encodeStart();
         byte[] endKey = range.encodeEnd();
         Map<byte[], Change> enclosedChanges = changes.subMap(startKey, endKey);
-        Map<Position, Integer> byteCounts = readByteCounts(range);
-        if (byteCounts.size() > MAX_POINT_DELETES_PER_INTERVAL) {
+        if (damage.isActive()) {
+            damage.recordWrite(range);
+        }
+        Map<Position, Integer> byteCounts = damage.overlapsUnreadableRange(range) ? null : readByteCounts(range);
+        if (byteCounts == null) {
             enclosedChanges.clear();
             sizeReader.getCache().clear();
             target.deleteRange(startKey, endKey);
@@ -193,16 +208,18 @@ final class BatchTranslator {
         });
     }
 
-    /** Returns the sizes of the documents before this batch, and stops after too many for point deletes. */
-    private Map<Position, Integer> readByteCounts(KeyRange range) {
+    /** Returns the sizes of the documents before this batch, or null if they are unreadable or too many for point deletes. */
+    private @Nullable Map<Position, Integer> readByteCounts(KeyRange range) {
         Map<Position, Integer> byteCounts = new TreeMap<>();
-        try (RocksCursor cursor = new RocksCursor(database.rocks(), readOptions, range, false, null)) {
+        try (RocksCursor cursor = new RocksCursor(database, readOptions, range, false, null)) {
             Position position;
             while (byteCounts.size() <= MAX_POINT_DELETES_PER_INTERVAL && (position = cursor.advance()) != null) {
                 byteCounts.put(position, cursor.getByteCount());
             }
+        } catch (DamagedDataException _) {
+            return null;
         }
-        return byteCounts;
+        return byteCounts.size() > MAX_POINT_DELETES_PER_INTERVAL ? null : byteCounts;
     }
 
     private static byte[] encodeMetadataKey(byte[] key) {

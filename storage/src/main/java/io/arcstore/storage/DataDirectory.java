@@ -21,23 +21,19 @@ import org.jspecify.annotations.Nullable;
  * Its random directory id changes whenever its stores start empty. It is not thread-safe.
  */
 public final class DataDirectory implements AutoCloseable {
-    private static final int FORMAT_VERSION = 2;
-
-    /** Its files are valid in the current version, which only adds record types. */
-    private static final int PREVIOUS_FORMAT_VERSION = 1;
-
-    private static final String FORMAT_PREFIX = "arcstore-data-directory ";
-    private static final String IDENTITY_FILE = "identity";
+    private static final String QUARANTINE_PREFIX = "quarantine-";
+    private static final String LOST_AND_FOUND = "lost+found";
     private static final String LOCK_FILE = "lock";
     private static final String STORES_DIRECTORY = "stores";
     private static final Set<String> NAMES_ALLOWED_WHEN_NEW =
-            Set.of(LOCK_FILE, IDENTITY_FILE + DurableFiles.TEMPORARY_SUFFIX, "lost+found");
+            Set.of(LOCK_FILE, IdentityFile.NAME + DurableFiles.TEMPORARY_SUFFIX, LOST_AND_FOUND);
     /** Closing any descriptor of a file releases its POSIX lock, so this process must not open a lock file twice. */
     private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
 
     private final Path path;
     private final String nodeId;
     private final FileChannel lockChannel;
+    private final IdentityFile identity;
     private final DataDisk disk;
     private String directoryId;
     private @Nullable Stores stores;
@@ -49,11 +45,11 @@ public final class DataDirectory implements AutoCloseable {
         this.path = path;
         this.nodeId = nodeId;
         this.lockChannel = lockChannel;
+        this.identity = new IdentityFile(path, nodeId);
         this.disk = DataDisk.open(path);
         try {
-            this.directoryId = disk.retryWhileFull(() -> Files.exists(path.resolve(IDENTITY_FILE))
-                    ? loadIdentity(path, nodeId)
-                    : createIdentity(path, nodeId));
+            this.directoryId = disk.retryWhileFull(
+                    () -> IdentityFile.existsIn(path) ? identity.loadIdentity() : identity.createIdentity());
         } catch (IOException | RuntimeException exception) {
             disk.close();
             throw exception;
@@ -117,7 +113,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Opens both stores. Damage is reported as {@link CorruptDataException}: from here, from the replay of the log, from
+     * Opens both stores. Damage that they cannot contain is a {@link CorruptDataException}: from here, from the replay of the log, from
      * the loading of the metadata, or later through {@code onFatalError}.
      *
      * @param memoryBudgetBytes the native memory for memtables, block cache, indexes and filters together
@@ -128,6 +124,9 @@ public final class DataDirectory implements AutoCloseable {
             throws IOException {
         if (stores != null) {
             throw new IllegalStateException("the stores of data directory " + path + " are already open");
+        }
+        if (Files.exists(path.resolve(STORES_DIRECTORY))) {
+            refuseDeniedAccess(path.resolve(STORES_DIRECTORY));
         }
         // The log is created last, so with a log there must be documents, and without one they must be empty.
         Path logDirectory = path.resolve(STORES_DIRECTORY).resolve("log");
@@ -152,10 +151,15 @@ public final class DataDirectory implements AutoCloseable {
      */
     public Path quarantine() throws IOException {
         closeStores();
-        Path target = path.resolve("quarantine-" + UUID.randomUUID());
+        Path target = path.resolve(QUARANTINE_PREFIX + UUID.randomUUID());
         Files.move(path.resolve(STORES_DIRECTORY), target, StandardCopyOption.ATOMIC_MOVE);
-        directoryId = createIdentity(path, nodeId);
+        directoryId = identity.createIdentity();
         return target;
+    }
+
+    /** Returns the results of {@link #quarantine} that nobody has removed. */
+    public List<Path> listQuarantines() throws IOException {
+        return DurableFiles.listFiles(path, QUARANTINE_PREFIX + "*");
     }
 
     /** Closes the stores and releases the lock. */
@@ -186,46 +190,27 @@ public final class DataDirectory implements AutoCloseable {
                             entry -> entry.getFileName().toString())
                     .filter(name -> !NAMES_ALLOWED_WHEN_NEW.contains(name))
                     .findFirst();
-            if (foreignName.isPresent() && !Files.exists(path.resolve(IDENTITY_FILE))) {
+            if (foreignName.isPresent() && !IdentityFile.existsIn(path)) {
                 throw new IOException("directory " + path + " is neither empty nor an Arcstore data directory: it has '"
-                        + foreignName.get() + "' but no file '" + IDENTITY_FILE + "'");
+                        + foreignName.get() + "' but no file '" + IdentityFile.NAME + "'");
             }
         }
     }
 
-    /** Returns the new directory id. */
-    private static String createIdentity(Path path, String nodeId) throws IOException {
-        String directoryId = UUID.randomUUID().toString();
-        writeIdentity(path, nodeId, directoryId);
-        return directoryId;
-    }
-
-    private static void writeIdentity(Path path, String nodeId, String directoryId) throws IOException {
-        DurableFiles.writeLines(
-                path.resolve(IDENTITY_FILE), List.of(FORMAT_PREFIX + FORMAT_VERSION, nodeId, directoryId));
-    }
-
-    /** Returns the directory id. It upgrades the previous format version, so that the previous release refuses the directory. */
-    private static String loadIdentity(Path path, String expectedNodeId) throws IOException {
-        List<String> lines;
-        try {
-            lines = DurableFiles.readLines(path.resolve(IDENTITY_FILE));
-        } catch (CorruptDataException exception) {
-            // The owner is unknown, so the directory must not be quarantined and taken over.
-            throw new IOException("cannot identify data directory " + path + ": " + exception.getMessage(), exception);
+    /** A file that this process may not read would otherwise look lost. */
+    private static void refuseDeniedAccess(Path entry) throws IOException {
+        boolean isDirectory = Files.isDirectory(entry);
+        if (!Files.isReadable(entry) || (isDirectory && !(Files.isWritable(entry) && Files.isExecutable(entry)))) {
+            throw new IOException("user " + System.getProperty("user.name") + " has no permission to "
+                    + (isDirectory ? "read and write " : "read ") + entry
+                    + "; check its owner, its mode and its mount");
         }
-        boolean needsUpgrade = lines.getFirst().equals(FORMAT_PREFIX + PREVIOUS_FORMAT_VERSION);
-        if (!needsUpgrade && !lines.getFirst().equals(FORMAT_PREFIX + FORMAT_VERSION)) {
-            throw new IOException("data directory " + path + " has the format '" + lines.getFirst()
-                    + "'; this release reads format versions " + PREVIOUS_FORMAT_VERSION + " and " + FORMAT_VERSION);
+        if (isDirectory) {
+            for (Path child : DurableFiles.listFiles(entry, "*")) {
+                if (!child.endsWith(LOST_AND_FOUND)) {
+                    refuseDeniedAccess(child);
+                }
+            }
         }
-        if (!lines.get(1).equals(expectedNodeId)) {
-            throw new IOException("data directory " + path + " belongs to node '" + lines.get(1) + "', not to node '"
-                    + expectedNodeId + "'");
-        }
-        if (needsUpgrade) {
-            writeIdentity(path, expectedNodeId, lines.get(2));
-        }
-        return lines.get(2);
     }
 }

@@ -2,12 +2,16 @@ package io.arcstore.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +21,11 @@ import java.util.zip.CRC32C;
 public final class DurableFiles {
     static final String TEMPORARY_SUFFIX = ".tmp";
     private static final int CHECKSUM_LINE_LENGTH = formatChecksumLine("").length();
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    interface ContentWriter {
+        void writeContent(OutputStream output) throws IOException;
+    }
 
     private DurableFiles() {}
 
@@ -36,11 +45,40 @@ public final class DurableFiles {
         }
     }
 
+    /** Returns the entries of {@code directory} whose names match {@code glob}. A missing directory has none. */
+    static List<Path> listFiles(Path directory, String glob) throws IOException {
+        List<Path> files = new ArrayList<>();
+        if (!Files.notExists(directory)) {
+            try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, glob)) {
+                entries.forEach(files::add);
+            }
+        }
+        return files;
+    }
+
+    /** Deletes a directory without subdirectories, if it exists. */
+    static void deleteDirectory(Path directory) throws IOException {
+        for (Path file : listFiles(directory, "*")) {
+            Files.delete(file);
+        }
+        Files.deleteIfExists(directory);
+    }
+
     /** Replaces {@code file} atomically with {@code lines} and their checksum. */
     static void writeLines(Path file, List<String> lines) throws IOException {
         String text = String.join("\n", lines) + "\n";
+        replaceFile(file, output -> output.write((text + formatChecksumLine(text)).getBytes(UTF_8)));
+    }
+
+    /** Replaces {@code file} atomically. */
+    static void replaceFile(Path file, ContentWriter contentWriter) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
-        Files.writeString(temporaryFile, text + formatChecksumLine(text));
+        try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile), BUFFER_BYTES)) {
+            contentWriter.writeContent(output);
+        } catch (IOException exception) {
+            Files.deleteIfExists(temporaryFile);
+            throw exception;
+        }
         syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(getParent(file));

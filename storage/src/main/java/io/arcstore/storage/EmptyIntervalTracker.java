@@ -2,6 +2,7 @@ package io.arcstore.storage;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.StoreView;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -91,10 +92,16 @@ final class EmptyIntervalTracker {
 
     private static List<Interval> findEmptyEnds(StoreView view, KeyRange range) {
         Interval interval = range.interval();
-        Position first = view.openCursor(range.lane(), interval, false).advance();
-        Position last = first == null
-                ? null
-                : view.openCursor(range.lane(), interval, true).advance();
+        Position first;
+        Position last;
+        try {
+            first = view.openCursor(range.lane(), interval, false).advance();
+            last = first == null
+                    ? null
+                    : view.openCursor(range.lane(), interval, true).advance();
+        } catch (DamagedDataException _) {
+            return List.of();
+        }
         if (first == null || last == null) {
             return List.of(interval);
         }

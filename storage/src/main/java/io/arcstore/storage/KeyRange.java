@@ -12,6 +12,13 @@ record KeyRange(int lane, Interval interval) {
         return RecordCodec.encodeKey(lane, interval.end());
     }
 
+    /** Returns whether the ranges overlap or are adjacent. */
+    boolean touches(KeyRange other) {
+        return lane == other.lane
+                && !interval.end().isBefore(other.interval.start())
+                && !other.interval.end().isBefore(interval.start());
+    }
+
     boolean encloses(KeyRange other) {
         return lane == other.lane && interval.encloses(other.interval);
     }

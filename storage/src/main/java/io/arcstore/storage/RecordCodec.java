@@ -12,6 +12,7 @@ final class RecordCodec {
 
     static final int NODE_METADATA_PREFIX = 0;
     static final int USAGE_PREFIX = 1;
+    static final int DAMAGE_PREFIX = 2;
 
     private static final int VERSION_BYTES = Long.BYTES;
 
@@ -26,6 +27,11 @@ final class RecordCodec {
 
     static byte[] encodeKey(int lane, Position position) {
         return encodeKey(lane, position.bytes());
+    }
+
+    /** Returns the smallest greater key. */
+    static byte[] getSuccessor(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
     }
 
     static boolean haveSameRootPrefix(byte[] firstKey, byte[] secondKey) {

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
@@ -29,7 +28,7 @@ final class RocksCursor implements DocumentCursor {
     private final Slice lowerBound;
     private final Slice upperBound;
     private final ReadOptions readOptions;
-    private final RocksDB rocks;
+    private final RocksDatabase database;
     private final @Nullable Consumer<KeyRange> tombstoneListener;
     private final byte[] buffer = BUFFER.get();
     private RocksIterator iterator;
@@ -38,12 +37,12 @@ final class RocksCursor implements DocumentCursor {
 
     /** @param tombstoneListener receives the first long run of tombstones that the cursor steps over */
     RocksCursor(
-            RocksDB rocks,
+            RocksDatabase database,
             ReadOptions baseOptions,
             KeyRange range,
             boolean isDescending,
             @Nullable Consumer<KeyRange> tombstoneListener) {
-        this.rocks = rocks;
+        this.database = database;
         this.tombstoneListener = tombstoneListener;
         this.lane = range.lane();
         this.interval = range.interval();
@@ -57,7 +56,7 @@ final class RocksCursor implements DocumentCursor {
                 .setIterateUpperBound(upperBound)
                 .setMaxSkippableInternalKeys(tombstoneListener == null ? 0 : MAX_UNREPORTED_TOMBSTONES)
                 .setTotalOrderSeek(!isInsideOneRoot);
-        iterator = rocks.newIterator(readOptions);
+        iterator = database.rocks().newIterator(readOptions);
         pendingBoundary = isDescending ? interval.end() : interval.start();
     }
 
@@ -73,7 +72,7 @@ final class RocksCursor implements DocumentCursor {
             }
             return position;
         } catch (RocksDBException exception) {
-            throw RocksDatabase.translateException(exception);
+            throw database.reportFailure(exception);
         }
     }
 
@@ -113,12 +112,12 @@ final class RocksCursor implements DocumentCursor {
         try {
             return isSeek ? seekBoundary(origin) : stepIterator();
         } catch (RocksDBException exception) {
-            if (tombstoneListener == null || !RocksDatabase.hasStatus(exception, Status.Code.Incomplete)) {
+            if (tombstoneListener == null || !RocksErrors.hasStatus(exception, Status.Code.Incomplete)) {
                 throw exception;
             }
         }
         iterator.close();
-        iterator = rocks.newIterator(readOptions.setMaxSkippableInternalKeys(0));
+        iterator = database.rocks().newIterator(readOptions.setMaxSkippableInternalKeys(0));
         Position found = seekBoundary(isSeek || isDescending ? origin : origin.getSuccessor());
         Interval skipped = isDescending
                 ? new Interval(found == null ? interval.start() : found, origin)

@@ -2,20 +2,31 @@ package io.arcstore.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.arcstore.node.port.DamagedDataException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -23,89 +34,307 @@ import org.rocksdb.WriteOptions;
  * An open RocksDB with its two column families. It has no write-ahead log and flushes both families atomically, so a
  * crash leaves a prefix of the written batches.
  *
- * @param documents the default column family
+ * <p>The salvage thread reopens it, under the write lock of the {@link StoreWriter}. Any other thread must hold that lock
+ * or the {@linkplain #getAccessLock access lock} while it uses a native handle, and must not keep one afterwards.
  */
-record RocksDatabase(
-        RocksDB rocks,
-        ColumnFamilyHandle documents,
-        ColumnFamilyHandle metadata,
-        WriteOptions writeOptions,
-        RocksOptions options)
-        implements AutoCloseable {
+final class RocksDatabase implements AutoCloseable {
+    private final Path directory;
+    private final DataDisk disk;
+    private final FileCopies copies;
+    private final RocksOptions options;
+    private final DBOptions databaseOptions;
+    private final List<ColumnFamilyDescriptor> families;
+    private final WriteOptions writeOptions;
+    private final RocksEventListener listener = new RocksEventListener();
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
-    static RocksDatabase open(Path directory, boolean isCreationAllowed, long memoryBudgetBytes, long diskBytes)
+    /** Keeps an update of the copies from using an older list of files than the previous one. */
+    private final Object copyUpdateMonitor = new Object();
+
+    private volatile @Nullable Handles handles;
+
+    private record Handles(RocksDB rocks, ColumnFamilyHandle documents, ColumnFamilyHandle metadata) {}
+
+    interface MetadataRead<T> {
+        T run(RocksIterator iterator) throws RocksDBException;
+    }
+
+    private RocksDatabase(Path directory, DataDisk disk, boolean isCreationAllowed, long memoryBudgetBytes) {
+        this.directory = directory;
+        this.disk = disk;
+        copies = new FileCopies(directory);
+        options = new RocksOptions(memoryBudgetBytes, disk.getTotalBytes());
+        databaseOptions = options.createDatabaseOptions(isCreationAllowed).setListeners(List.of(listener));
+        families = List.of(
+                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.createDocumentOptions()),
+                new ColumnFamilyDescriptor("metadata".getBytes(UTF_8), options.createMetadataOptions()));
+        writeOptions = options.createWriteOptions();
+    }
+
+    /** @param damagedTableConsumer receives the name of each table that cannot be opened or repaired by its copy */
+    static RocksDatabase open(
+            Path directory,
+            DataDisk disk,
+            boolean isCreationAllowed,
+            long memoryBudgetBytes,
+            Consumer<String> damagedTableConsumer)
             throws IOException {
-        if (!isCreationAllowed && !hasManifest(directory)) {
-            throw new CorruptDataException("the document store in " + directory + " is missing, or has no manifest");
-        }
-        DurableFiles.createDirectories(directory);
         RocksDB.loadLibrary();
-        RocksOptions options = new RocksOptions(memoryBudgetBytes, diskBytes);
-        List<ColumnFamilyHandle> handles = new ArrayList<>();
+        RocksDatabase database = new RocksDatabase(directory, disk, isCreationAllowed, memoryBudgetBytes);
         try {
-            RocksDB rocks = RocksDB.open(
-                    options.createDatabaseOptions(isCreationAllowed),
-                    directory.toString(),
-                    List.of(
-                            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.createDocumentOptions()),
-                            new ColumnFamilyDescriptor("metadata".getBytes(UTF_8), options.createMetadataOptions())),
-                    handles);
-            return new RocksDatabase(rocks, handles.get(0), handles.get(1), options.createWriteOptions(), options);
-        } catch (RocksDBException exception) {
-            options.close();
-            throw translateException(exception);
+            database.recoverFiles(isCreationAllowed, damagedTableConsumer);
+            return database;
+        } catch (IOException | RuntimeException exception) {
+            database.close();
+            throw exception;
         }
     }
 
-    /** RocksDB reports the loss of these two files as an ordinary I/O error. */
-    private static boolean hasManifest(Path directory) throws IOException {
-        Path pointerFile = directory.resolve("CURRENT");
-        if (!Files.exists(pointerFile)) {
-            return false;
+    /** Returns false after a failed reopening, which fails the store. */
+    boolean isOpen() {
+        return handles != null;
+    }
+
+    RocksDB rocks() {
+        return getHandles().rocks();
+    }
+
+    /** Returns the default column family. */
+    ColumnFamilyHandle documents() {
+        return getHandles().documents();
+    }
+
+    ColumnFamilyHandle metadata() {
+        return getHandles().metadata();
+    }
+
+    RocksOptions options() {
+        return options;
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
+    FileCopies getCopies() {
+        return copies;
+    }
+
+    /** Returns the shared, reentrant lock that delays a reopening. */
+    Lock getAccessLock() {
+        return lock.readLock();
+    }
+
+    void setEventHandler(RocksEventListener.Handler handler) {
+        listener.setHandler(handler);
+    }
+
+    /** Returns options for document tables outside this database. The caller closes them. */
+    Options createTableOptions() {
+        return new Options(databaseOptions, families.getFirst().getOptions()).setListeners(List.of());
+    }
+
+    /** Starts a salvage if {@code exception} is damage, and returns what the failed read throws. */
+    RuntimeException reportFailure(RocksDBException exception) {
+        if (!RocksErrors.isDamage(exception)) {
+            return RocksErrors.toFatalError(exception);
         }
-        String manifestName = new String(Files.readAllBytes(pointerFile), UTF_8).strip();
-        return manifestName.matches("MANIFEST-[0-9]+") && Files.exists(directory.resolve(manifestName));
+        listener.reportDamage(exception);
+        return new DamagedDataException("a table file is damaged: " + exception.getMessage());
     }
 
-    static boolean hasStatus(RocksDBException exception, Status.Code code) {
-        Status status = exception.getStatus();
-        return status != null && status.getCode() == code;
-    }
-
-    static RuntimeException translateException(RocksDBException exception) {
-        return hasStatus(exception, Status.Code.Corruption)
-                ? new CorruptDataException("the document store is damaged: " + exception.getMessage(), exception)
-                : new UncheckedIOException(
-                        "the document store failed: " + exception.getMessage(), new IOException(exception));
+    void reportDamageOrThrow(RocksDBException exception) throws RocksDBException {
+        RocksErrors.throwUnlessDamage(exception);
+        listener.reportDamage(exception);
     }
 
     void writeBatch(WriteBatch batch) throws RocksDBException {
-        rocks.write(writeOptions, batch);
+        disk.runWithSpace(() -> rocks().write(writeOptions, batch));
     }
 
+    /** Any thread may call it. */
     void flushMemtables(boolean isBlocking) throws RocksDBException {
+        getAccessLock().lock();
         try (FlushOptions flushOptions = new FlushOptions()) {
-            rocks.flush(
-                    flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true), List.of(documents, metadata));
+            rocks().flush(
+                            flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true),
+                            List.of(documents(), metadata()));
+        } finally {
+            getAccessLock().unlock();
+        }
+    }
+
+    /** Any thread may call it. */
+    LiveFiles listLiveFiles() {
+        getAccessLock().lock();
+        try {
+            return LiveFiles.read(rocks());
+        } catch (RocksDBException exception) {
+            throw RocksErrors.toFatalError(exception);
+        } finally {
+            getAccessLock().unlock();
+        }
+    }
+
+    /** Returns whether the manifest was damaged. Any thread that does not hold the access lock may call it. */
+    boolean updateCopies() {
+        synchronized (copyUpdateMonitor) {
+            return handles != null && copies.updateCopies(listLiveFiles());
         }
     }
 
     /** Passes on each key suffix and value under {@code prefix} in the metadata column family, in key order. */
     void scanMetadata(int prefix, BiConsumer<byte[], byte[]> consumer) {
-        try (RocksIterator iterator = rocks.newIterator(metadata)) {
-            iterator.seek(new byte[] {(byte) prefix});
-            for (; iterator.isValid() && iterator.key()[0] == prefix; iterator.next()) {
-                consumer.accept(RecordCodec.decodeKeySuffix(iterator.key()), iterator.value());
+        AtomicReference<byte[]> nextKey = new AtomicReference<>(new byte[] {(byte) prefix});
+        getAccessLock().lock();
+        try (ReadOptions readOptions = new ReadOptions()) {
+            var _ = readMetadata(readOptions, iterator -> {
+                for (iterator.seek(nextKey.get()); iterator.isValid() && iterator.key()[0] == prefix; iterator.next()) {
+                    consumer.accept(RecordCodec.decodeKeySuffix(iterator.key()), iterator.value());
+                    nextKey.set(RecordCodec.getSuccessor(iterator.key()));
+                }
+                iterator.status();
+                return true;
+            });
+        } finally {
+            getAccessLock().unlock();
+        }
+    }
+
+    /** Runs {@code read}. If that meets damage, it restores the metadata tables from their copies and runs it again. */
+    <T> T readMetadata(ReadOptions readOptions, MetadataRead<T> read) {
+        for (boolean isRestored = false; ; isRestored = true) {
+            try (RocksIterator iterator = rocks().newIterator(metadata(), readOptions)) {
+                return read.run(iterator);
+            } catch (RocksDBException exception) {
+                if (!RocksErrors.isDamage(exception)) {
+                    throw RocksErrors.toFatalError(exception);
+                }
+                if (isRestored) {
+                    throw new CorruptDataException(
+                            "the metadata and its copy are damaged: " + exception.getMessage(), exception);
+                }
+                copies.restoreMetadataTables(listLiveFiles());
             }
-            iterator.status();
-        } catch (RocksDBException exception) {
-            throw translateException(exception);
+        }
+    }
+
+    /**
+     * Aborts and prevents all compactions, until {@link #resumeCompactions} or a reopening. Meanwhile the size of level 0
+     * does not stall writes.
+     */
+    void suspendCompactions() throws RocksDBException {
+        setAutomaticCompaction(false);
+        rocks().abortAllCompactions();
+    }
+
+    void resumeCompactions() throws RocksDBException {
+        rocks().resumeAllCompactions();
+        setAutomaticCompaction(true);
+    }
+
+    /**
+     * Closes the database, removes document tables from its manifest, and opens it again. The memtables must be flushed, and
+     * the compactions suspended. {@code onReopened} runs before any other thread gets access.
+     */
+    void reopenWithoutTables(Set<String> names, Runnable onReopened) throws IOException {
+        synchronized (copyUpdateMonitor) {
+            lock.writeLock().lock();
+            try {
+                rocks().cancelAllBackgroundWork(true);
+                LiveFiles files = listLiveFiles();
+                List<TableFile> tables = files.findTables(names);
+                if (tables.size() != names.size()) {
+                    throw new IllegalStateException(
+                            "of the salvaged tables " + names + ", only " + tables + " are live");
+                }
+                closeHandles();
+                var _ = copies.restoreManifest(files.manifest());
+                disk.runWithSpace(() -> RocksManifest.writeWithoutTables(files, tables, files.manifest()));
+                disk.runWithSpace(this::openHandles);
+                onReopened.run();
+            } finally {
+                lock.writeLock().unlock();
+            }
+            var _ = updateCopies();
+        }
+    }
+
+    /** Ends the calls that wait for a flush, which a full disk can delay forever. Any thread may call it. */
+    synchronized void cancelBackgroundWork() {
+        if (handles != null) {
+            rocks().cancelAllBackgroundWork(false);
         }
     }
 
     @Override
     public void close() {
-        rocks.close();
+        if (handles != null) {
+            rocks().cancelAllBackgroundWork(true);
+            var _ = updateCopies();
+            closeHandles();
+        }
         options.close();
+        listener.close();
+    }
+
+    private Handles getHandles() {
+        return Objects.requireNonNull(handles, "the database is closed");
+    }
+
+    private void recoverFiles(boolean isCreationAllowed, Consumer<String> damagedTableConsumer) throws IOException {
+        try {
+            Set<Path> unopenableTables = TableReader.findUnopenableTables(directory, copies);
+            if (!RocksManifest.repairManifest(directory, copies) && !isCreationAllowed) {
+                throw new CorruptDataException(
+                        "the document store in " + directory + " is missing, or has no manifest");
+            }
+            DurableFiles.createDirectories(directory);
+            DurableFiles.deleteDirectory(directory.resolve(ShadowDatabase.DIRECTORY_NAME));
+            openHandles();
+            for (TableFile table : listLiveFiles().tables()) {
+                if (unopenableTables.contains(table.path()) || Files.notExists(table.path())) {
+                    var _ = copies.restoreFile(table.path());
+                    if (!TableReader.isIntact(table)) {
+                        damagedTableConsumer.accept(table.getName());
+                    }
+                }
+            }
+        } catch (RocksDBException exception) {
+            throw RocksErrors.toStartError(exception);
+        }
+    }
+
+    private void openHandles() {
+        List<ColumnFamilyHandle> opened = new ArrayList<>();
+        try {
+            RocksDB rocks = RocksDB.open(databaseOptions, directory.toString(), families, opened);
+            handles = new Handles(rocks, opened.get(0), opened.get(1));
+        } catch (RocksDBException exception) {
+            throw RocksErrors.toStartError(exception);
+        }
+    }
+
+    private synchronized void closeHandles() {
+        RocksDB rocks = rocks();
+        handles = null;
+        rocks.close();
+    }
+
+    private void setAutomaticCompaction(boolean isEnabled) throws RocksDBException {
+        for (ColumnFamilyHandle family : List.of(documents(), metadata())) {
+            try {
+                rocks().setOptions(
+                                family,
+                                MutableColumnFamilyOptions.builder()
+                                        .setDisableAutoCompactions(!isEnabled)
+                                        .build());
+            } catch (RocksDBException exception) {
+                // The option is in force although RocksDB could not save its options file, which nothing reads.
+                if (!DataDisk.isOutOfSpace(exception)) {
+                    throw exception;
+                }
+            }
+        }
     }
 }

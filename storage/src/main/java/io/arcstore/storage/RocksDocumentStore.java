@@ -1,7 +1,5 @@
 package io.arcstore.storage;
 
-import io.arcstore.model.Interval;
-import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
 import io.arcstore.node.ErasureDeadline;
 import io.arcstore.node.port.DocumentImport;
@@ -15,49 +13,40 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 
 /**
  * The documents and metadata of a node, in one RocksDB. No method but {@link #loadMetadata} and {@link #close} enters
  * RocksDB on the calling thread, so a write stall or a slow disk only delays callbacks.
  *
- * <p>One writer thread orders writes, snapshots and flushes, and publishes a snapshot after each batch for the readers
- * to share. Snapshot reads and usage measurements run on one more thread, so they never occupy a reader. A read task
- * that throws is a fatal error.
+ * <p>The {@link StoreWriter} orders writes, snapshots and flushes. Snapshot reads and usage measurements run on one more
+ * thread, so they never occupy a reader. A read task that throws is a fatal error. Damage goes to the {@link Salvager}.
  */
 public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     /** Cold reads wait for the disk, so there are more readers than cores. Idle threads exit. */
     private static final int READER_THREAD_COUNT = 8;
-    /** A measurement yields to snapshot reads after this many documents. */
-    private static final int MEASUREMENT_STEP_DOCUMENTS = 4096;
 
     private final RocksDatabase database;
     private final DataDisk disk;
     private final CallbackDispatcher dispatcher;
-    private final SizeReader sizeReader;
     private final UsageTable usage;
     private final SpaceReclaimer reclaimer;
     private final StoreSpaceMonitor spaceMonitor;
-    private final EmptyIntervalTracker emptyIntervalTracker = new EmptyIntervalTracker();
-    private final WorkerPool writer;
+    private final StoreWriter writer;
+    private final Salvager salvager;
+    private final WorkerPool copier;
     private final WorkerPool readers;
     private final WorkerPool bulkReader;
     private final WorkerPool flusher;
     private final RocksImporter importer;
     private final boolean hasStoredBatches;
-    /** Reused, so that its native buffer is allocated once. */
-    private final WriteBatch writeBatch = new WriteBatch();
-
-    private volatile State latestState;
-
-    /** A snapshot after {@code batchCount} calls of {@link #write}. */
-    private record State(SharedSnapshot snapshot, long batchCount) {}
+    private final AtomicBoolean isClosed = new AtomicBoolean();
 
     private RocksDocumentStore(
             RocksDatabase database,
@@ -68,17 +57,21 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         this.database = database;
         this.disk = disk;
         this.dispatcher = dispatcher;
-        sizeReader = new SizeReader(database.rocks(), new SizeCache(memoryBudgetBytes / 128));
         usage = new UsageTable(database);
         reclaimer = new SpaceReclaimer(database, disk, schedule, dispatcher);
         spaceMonitor = new StoreSpaceMonitor(database, disk, usage, reclaimer, dispatcher);
-        writer = new WorkerPool("arcstore-store-writer", 1, dispatcher);
-        readers = new WorkerPool("arcstore-reader", READER_THREAD_COUNT, dispatcher);
-        bulkReader = new WorkerPool("arcstore-bulk-reader", 1, dispatcher);
+        readers = new WorkerPool("arcstore-reader", READER_THREAD_COUNT, dispatcher, database.getAccessLock());
+        bulkReader = new WorkerPool("arcstore-bulk-reader", 1, dispatcher, database.getAccessLock());
         flusher = new WorkerPool("arcstore-flusher", 1, dispatcher);
-        importer = new RocksImporter(database, dispatcher, this::commitImport);
+        copier = new WorkerPool("arcstore-file-copier", 1, dispatcher);
+        writer = new StoreWriter(database, memoryBudgetBytes, usage, reclaimer, spaceMonitor, bulkReader, dispatcher);
+        salvager = new Salvager(database, writer, dispatcher);
+        importer = new RocksImporter(
+                database,
+                dispatcher,
+                (arcId, imported, ingestion) ->
+                        writer.commitImport(arcId, imported, () -> disk.retryWhileFull(ingestion::ingestDocuments)));
         hasStoredBatches = database.rocks().getLatestSequenceNumber() > 0;
-        latestState = new State(new SharedSnapshot(database.rocks(), true), 0);
     }
 
     static RocksDocumentStore open(
@@ -89,8 +82,9 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             Executor eventLoop,
             Consumer<Throwable> onFatalError)
             throws IOException {
-        RocksDatabase database = disk.retryWhileFull(
-                () -> RocksDatabase.open(directory, isCreationAllowed, memoryBudgetBytes, disk.getTotalBytes()));
+        List<String> damagedTableNames = new ArrayList<>();
+        RocksDatabase database = disk.retryWhileFull(() ->
+                RocksDatabase.open(directory, disk, isCreationAllowed, memoryBudgetBytes, damagedTableNames::add));
         try {
             RocksImporter.deleteAbandonedFiles(directory);
             RocksDocumentStore store = new RocksDocumentStore(
@@ -99,8 +93,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                     new FullCompactionSchedule(directory, disk, ErasureDeadline.DURATION),
                     memoryBudgetBytes,
                     new CallbackDispatcher(eventLoop, onFatalError));
-            store.resumeMeasurements();
-            store.spaceMonitor.startPolling();
+            store.startThreads(damagedTableNames);
             return store;
         } catch (IOException | RuntimeException exception) {
             database.close();
@@ -126,8 +119,12 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     public void write(List<StoreOperation> batch, Runnable onWritten) {
         List<StoreOperation> operations = List.copyOf(batch);
         writer.submitTask(() -> {
-            applyBatch(operations, latestState.batchCount() + 1);
+            boolean hadMarks = writer.hasMarks();
+            writer.writeBatch(operations);
             dispatcher.dispatchCallback(onWritten);
+            if (hadMarks && !writer.hasMarks()) {
+                salvager.releaseRetainedTables();
+            }
         });
     }
 
@@ -147,7 +144,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     @Override
     public <T> void readVersioned(VersionedRead<T> task, Consumer<T> callback) {
         readers.submitTask(() -> {
-            State state = retainLatestState();
+            StoreWriter.State state = writer.retainLatestState();
             try {
                 runRead(
                         new RocksView(state.snapshot(), reclaimer::reportTombstones),
@@ -184,34 +181,29 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
 
     @Override
     public boolean hasDamage() {
-        return false;
+        return writer.hasMarks();
     }
 
     @Override
     public void verifyFiles(long bytesPerSecond, IntConsumer callback) {
-        bulkReader.submitTask(() -> {
-            database.rocks().verifyChecksum();
-            dispatcher.dispatchCallback(() -> callback.accept(0));
-        });
+        salvager.verifyFiles(bytesPerSecond, callback);
     }
 
     /** Stops every thread. Batches that were not flushed may be lost, as in a crash: the log still has them. */
     @Override
     public void close() {
         dispatcher.stop();
-        if (writeBatch.isOwningHandle()) {
-            // Ends the calls that wait for a flush, which a full disk can delay forever.
-            database.rocks().cancelAllBackgroundWork(false);
+        if (!isClosed.getAndSet(true)) {
+            database.cancelBackgroundWork();
             spaceMonitor.close();
-            writer.close();
-            sizeReader.close();
+            salvager.close();
             readers.close();
             bulkReader.close();
+            writer.close();
             flusher.close();
+            copier.close();
             importer.close();
             reclaimer.close();
-            latestState.snapshot().release();
-            writeBatch.close();
             database.close();
         }
     }
@@ -223,102 +215,38 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         }
     }
 
-    private State retainLatestState() {
-        State state = latestState;
-        while (!state.snapshot().tryRetain()) {
-            state = latestState;
-        }
-        return state;
+    private void startThreads(List<String> damagedTableNames) {
+        EventHandler handler = new EventHandler();
+        database.setEventHandler(handler);
+        handler.onFilesChanged();
+        writer.start();
+        spaceMonitor.startPolling();
+        salvager.addSuspects(damagedTableNames);
+        salvager.releaseRetainedTables();
     }
 
-    private void writeUsage() throws RocksDBException {
-        applyBatch(List.of(), latestState.batchCount());
-    }
+    private final class EventHandler implements RocksEventListener.Handler {
+        private final AtomicBoolean isCopyUpdateQueued = new AtomicBoolean();
 
-    private void applyBatch(List<StoreOperation> operations, long batchCount) throws RocksDBException {
-        SharedSnapshot previous = latestState.snapshot();
-        new BatchTranslator(
-                        database,
-                        previous.getReadOptions(),
-                        sizeReader,
-                        usage,
-                        reclaimer,
-                        emptyIntervalTracker,
-                        writeBatch)
-                .translateBatch(operations);
-        spaceMonitor.awaitFreeMemtable();
-        disk.runWithSpace(() -> database.writeBatch(writeBatch));
-        writeBatch.clear();
-        latestState = new State(captureLatestState(), batchCount);
-        previous.release();
-        usage.forEachChange(reclaimer::recordUsage);
-        usage.publishChanges(this::startMeasurement);
-        reclaimer.startReclamation();
-    }
-
-    private SharedSnapshot captureLatestState() {
-        SharedSnapshot snapshot = new SharedSnapshot(database.rocks(), true);
-        // The probes skip the intervals that are already known, so they visit only the new tombstones.
-        snapshot.setEmptyIntervals(emptyIntervalTracker.getEmptyIntervals());
-        try (RocksView view = new RocksView(snapshot, null)) {
-            emptyIntervalTracker.probeRuns(view);
-        }
-        snapshot.setEmptyIntervals(emptyIntervalTracker.getEmptyIntervals());
-        return snapshot;
-    }
-
-    /** Publishes the stored counters first, because a finished measurement passes the table to the writer thread. */
-    private void resumeMeasurements() {
-        List<Runnable> starts = new ArrayList<>();
-        usage.forEachChange(reclaimer::recordUsage);
-        usage.publishChanges((arcId, counter) -> starts.add(() -> startMeasurement(arcId, counter)));
-        starts.forEach(Runnable::run);
-    }
-
-    private void commitImport(long arcId, Usage importedUsage, WorkerPool.Task ingestion) {
-        writer.submitTask(() -> {
-            disk.runWithSpace(ingestion::run);
-            emptyIntervalTracker.clear();
-            sizeReader.getCache().clear();
-            usage.recordImport(arcId, importedUsage);
-            writeUsage();
-        });
-    }
-
-    /** Counts an arc in a snapshot of the state that {@code counter} describes. Later changes are counted as usual. */
-    private void startMeasurement(long arcId, UsageCounter counter) {
-        SharedSnapshot snapshot = new SharedSnapshot(database.rocks(), false);
-        bulkReader.submitTask(() -> continueMeasurement(arcId, counter, snapshot, counter.interval(), Usage.ZERO));
-    }
-
-    private void continueMeasurement(
-            long arcId, UsageCounter counter, SharedSnapshot snapshot, Interval remaining, Usage measured) {
-        UsageCounter current = usage.findPublished(arcId);
-        if (current == null || current.measurementId() != counter.measurementId()) {
-            snapshot.release();
-            return;
-        }
-        long documentCount = 0;
-        long byteCount = 0;
-        Position next;
-        try (RocksView view = new RocksView(snapshot, null)) {
-            RocksCursor cursor = view.openRocksCursor(counter.lane(), remaining, false);
-            while ((next = cursor.advance()) != null && documentCount < MEASUREMENT_STEP_DOCUMENTS) {
-                documentCount++;
-                byteCount += cursor.getByteCount();
+        @Override
+        public void onFilesChanged() {
+            if (!isCopyUpdateQueued.getAndSet(true)) {
+                copier.submitTask(() -> {
+                    isCopyUpdateQueued.set(false);
+                    var _ = database.updateCopies();
+                });
             }
         }
-        Usage total = measured.add(new Usage(documentCount, byteCount));
-        if (next != null) {
-            Interval rest = new Interval(next, remaining.end());
-            bulkReader.submitTask(() -> continueMeasurement(arcId, counter, snapshot, rest, total));
-            return;
+
+        @Override
+        public void onDamage(RocksDBException exception) {
+            salvager.reportDamage(exception);
         }
-        snapshot.release();
-        writer.submitTask(() -> {
-            usage.recordMeasurement(arcId, counter, total);
-            writeUsage();
-        });
+
+        @Override
+        public void onFailure(RocksDBException exception) {
+            dispatcher.reportFailure(RocksErrors.toFatalError(exception));
+        }
     }
 
     /** Each step passes through the writer and then the bulk reader, so capture, reads and release keep their order. */
@@ -327,7 +255,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         private boolean isClosed;
 
         private void captureState() {
-            snapshot = new SharedSnapshot(database.rocks(), false);
+            snapshot = writer.captureBulkSnapshot();
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
 import io.arcstore.node.port.DocumentImport;
@@ -13,8 +15,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
 
 /**
  * Writes each {@link DocumentImport} as one table file and ingests that. The documents skip the writer thread, the
@@ -23,6 +28,7 @@ import org.rocksdb.SstFileWriter;
 final class RocksImporter implements AutoCloseable {
     private static final int THREAD_COUNT = 4;
     private static final String FILE_SUFFIX = ".import";
+    private static final int MAX_BATCH_BYTES = 1 << 20;
 
     private final RocksDatabase database;
     private final Path directory;
@@ -37,18 +43,21 @@ final class RocksImporter implements AutoCloseable {
 
     /** Orders an ingestion among the writes of the store. */
     interface Committer {
-        void commitImport(long arcId, Usage usage, WorkerPool.Task ingestion);
+        void commitImport(long arcId, Usage usage, Ingestion ingestion);
+    }
+
+    interface Ingestion {
+        /** Returns the ranges that were lost because the file of the import was damaged. */
+        List<KeyRange> ingestDocuments() throws RocksDBException;
     }
 
     RocksImporter(RocksDatabase database, CallbackDispatcher dispatcher, Committer committer) {
         this.database = database;
-        this.directory = Path.of(database.rocks().getName());
+        this.directory = database.getDirectory();
         this.dispatcher = dispatcher;
         this.committer = committer;
         workers = new WorkerPool("arcstore-import", THREAD_COUNT, dispatcher);
-        tableOptions = new Options(
-                database.options().createDatabaseOptions(false),
-                database.options().createDocumentOptions());
+        tableOptions = database.createTableOptions();
     }
 
     /** Deletes the files of the imports that an earlier process did not commit. */
@@ -82,6 +91,7 @@ final class RocksImporter implements AutoCloseable {
         private final int lane;
         private final Path file;
         private volatile Usage usage = Usage.ZERO;
+        private volatile Interval extent = Interval.ALL;
 
         /** An abort can overtake an append that is queued for another thread. */
         private boolean isAborted;
@@ -117,8 +127,13 @@ final class RocksImporter implements AutoCloseable {
             if (isAborted) {
                 return;
             }
-            if (usage.documentCount() == 0 && !documents.isEmpty()) {
-                fileWriter.open(file.toString());
+            if (!documents.isEmpty()) {
+                Position start = extent.start();
+                if (usage.documentCount() == 0) {
+                    fileWriter.open(file.toString());
+                    start = documents.getFirst().position();
+                }
+                extent = new Interval(start, documents.getLast().position().getSuccessor());
             }
             long byteCount = 0;
             for (StoredDocument document : documents) {
@@ -134,10 +149,40 @@ final class RocksImporter implements AutoCloseable {
             }
         }
 
-        private void ingestFile() throws RocksDBException {
+        private List<KeyRange> ingestFile() throws RocksDBException {
             try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
                 database.rocks()
                         .ingestExternalFile(database.documents(), List.of(file.toString()), options.setMoveFiles(true));
+                return List.of();
+            } catch (RocksDBException exception) {
+                database.reportDamageOrThrow(exception);
+            }
+            List<KeyRange> lostRanges = List.of();
+            try {
+                copyIntoMemtable();
+            } catch (RocksDBException exception) {
+                RocksErrors.throwUnlessDamage(exception);
+                lostRanges = List.of(new KeyRange(lane, extent));
+            }
+            workers.submitTask(this::deleteFile);
+            return lostRanges;
+        }
+
+        /** Unlike an ingestion, this reads no table of the database. */
+        private void copyIntoMemtable() throws RocksDBException {
+            try (TableReader reader = new TableReader(file);
+                    ReadOptions readOptions = new ReadOptions();
+                    SstFileReaderIterator iterator = reader.openIterator(readOptions.setTotalOrderSeek(true));
+                    WriteBatch batch = new WriteBatch()) {
+                for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+                    batch.put(iterator.key(), iterator.value());
+                    if (batch.getDataSize() >= MAX_BATCH_BYTES) {
+                        database.writeBatch(batch);
+                        batch.clear();
+                    }
+                }
+                iterator.status();
+                database.writeBatch(batch);
             }
         }
 

@@ -76,6 +76,8 @@ final class RocksOptions implements AutoCloseable {
         return registerObject(new DBOptions())
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)
+                // Otherwise a compaction that meets damage makes the database read-only. See RocksEventListener.
+                .setParanoidChecks(false)
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setWriteBufferManager(registerObject(new WriteBufferManager(3 * memtableBytes, blockCache)))
@@ -87,7 +89,8 @@ final class RocksOptions implements AutoCloseable {
                 .setBytesPerSync(1 << 20)
                 // Preallocation would take tens of megabytes per node for files that stay empty.
                 .setAllowFAllocate(false)
-                .setMaxManifestFileSize(16 << 20)
+                // Each change of the manifest copies all of it.
+                .setMaxManifestFileSize(1 << 20)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

@@ -3,6 +3,7 @@ package io.arcstore.storage;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.port.DocumentCursor;
 import io.arcstore.node.port.StoreView;
 import java.util.ArrayList;
@@ -10,14 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** The view of one read task. Closing it closes the cursors that the task left open. */
 final class RocksView implements StoreView, AutoCloseable {
-    private final RocksDB rocks;
-    private final ReadOptions readOptions;
+    private final SharedSnapshot snapshot;
+    private final RocksDatabase database;
     private final @Nullable Consumer<KeyRange> tombstoneListener;
     private final Map<RootKey, List<Interval>> emptyIntervalsByRoot;
     private final List<RocksCursor> cursors = new ArrayList<>();
@@ -25,17 +24,20 @@ final class RocksView implements StoreView, AutoCloseable {
     RocksView(SharedSnapshot snapshot, @Nullable Consumer<KeyRange> tombstoneListener) {
         this.tombstoneListener = tombstoneListener;
         emptyIntervalsByRoot = snapshot.getEmptyIntervals();
-        rocks = snapshot.getRocks();
-        readOptions = snapshot.getReadOptions();
+        this.snapshot = snapshot;
+        database = snapshot.getDatabase();
     }
 
     @Override
     public @Nullable StoredDocument findDocument(int lane, Position position) {
+        if (snapshot.hasMarks() && findDamagedInterval(lane, Interval.ofDocument(position)) != null) {
+            throw new DamagedDataException("the position is in a damaged interval of lane " + lane);
+        }
         try {
-            byte[] value = rocks.get(readOptions, RecordCodec.encodeKey(lane, position));
+            byte[] value = database.rocks().get(snapshot.getReadOptions(), RecordCodec.encodeKey(lane, position));
             return value == null ? null : RecordCodec.decodeDocument(position, value, value.length);
         } catch (RocksDBException exception) {
-            throw RocksDatabase.translateException(exception);
+            throw database.reportFailure(exception);
         }
     }
 
@@ -43,20 +45,24 @@ final class RocksView implements StoreView, AutoCloseable {
     public DocumentCursor openCursor(int lane, Interval interval, boolean isDescending) {
         List<Interval> emptyIntervals =
                 emptyIntervalsByRoot.get(new RootKey(lane, interval.start().getRootHash()));
-        return emptyIntervals == null
+        DocumentCursor cursor = emptyIntervals == null
                 ? openRocksCursor(lane, interval, isDescending)
                 : new ConcatenatedCursor(
                         interval, emptyIntervals, isDescending, part -> openRocksCursor(lane, part, isDescending));
+        return snapshot.hasMarks()
+                ? new MarkCheckingCursor(cursor, getMarks(), new KeyRange(lane, interval), isDescending)
+                : cursor;
     }
 
     @Override
     public @Nullable Interval findDamagedInterval(int lane, Interval interval) {
-        return null;
+        return snapshot.hasMarks() ? getMarks().findMarkedPart(new KeyRange(lane, interval), false) : null;
     }
 
+    /** Opens a cursor that ignores damage marks. */
     RocksCursor openRocksCursor(int lane, Interval interval, boolean isDescending) {
-        RocksCursor cursor =
-                new RocksCursor(rocks, readOptions, new KeyRange(lane, interval), isDescending, tombstoneListener);
+        RocksCursor cursor = new RocksCursor(
+                database, snapshot.getReadOptions(), new KeyRange(lane, interval), isDescending, tombstoneListener);
         cursors.add(cursor);
         return cursor;
     }
@@ -64,5 +70,9 @@ final class RocksView implements StoreView, AutoCloseable {
     @Override
     public void close() {
         cursors.forEach(RocksCursor::close);
+    }
+
+    private DamageMarks getMarks() {
+        return new DamageMarks(database, snapshot.getReadOptions());
     }
 }

@@ -1,6 +1,7 @@
 package io.arcstore.storage;
 
 import io.arcstore.model.Interval;
+import io.arcstore.node.port.DamagedDataException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,25 +11,37 @@ import org.rocksdb.Snapshot;
 
 /** A reference-counted RocksDB snapshot. Reads share one, because taking one locks the mutex of the database. */
 final class SharedSnapshot {
+    private final RocksDatabase database;
     private final RocksDB rocks;
+    private final boolean hasMarks;
     private final Snapshot snapshot;
     private final ReadOptions readOptions;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private Map<RootKey, List<Interval>> emptyIntervals = Map.of();
 
     /** Takes a snapshot with one reference. */
-    SharedSnapshot(RocksDB rocks, boolean isCacheFilled) {
-        this.rocks = rocks;
+    SharedSnapshot(RocksDatabase database, boolean isCacheFilled, boolean hasMarks) {
+        this.database = database;
+        this.hasMarks = hasMarks;
+        rocks = database.rocks();
         snapshot = rocks.getSnapshot();
         readOptions = new ReadOptions().setSnapshot(snapshot).setFillCache(isCacheFilled);
     }
 
-    RocksDB getRocks() {
-        return rocks;
+    RocksDatabase getDatabase() {
+        return database;
+    }
+
+    /** Returns whether this snapshot has any of the {@link DamageMarks}. */
+    boolean hasMarks() {
+        return hasMarks;
     }
 
     /** Returns the options that read this snapshot. Nobody modifies them. */
     ReadOptions getReadOptions() {
+        if (rocks.isClosed()) {
+            throw new DamagedDataException("the snapshot precedes the removal of a damaged table");
+        }
         return readOptions;
     }
 
@@ -49,7 +62,9 @@ final class SharedSnapshot {
     void release() {
         if (referenceCount.decrementAndGet() == 0) {
             readOptions.close();
-            rocks.releaseSnapshot(snapshot);
+            if (!rocks.isClosed()) {
+                rocks.releaseSnapshot(snapshot);
+            }
         }
     }
 }

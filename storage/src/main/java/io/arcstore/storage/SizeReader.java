@@ -1,7 +1,6 @@
 package io.arcstore.storage;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,6 +18,9 @@ import org.rocksdb.Status;
  * that is not cached costs a disk read. One thread calls it at a time.
  */
 final class SizeReader implements AutoCloseable {
+    /** The length of a value in a damaged block. */
+    static final int UNREADABLE = Integer.MIN_VALUE;
+
     private static final int MAX_THREAD_COUNT = 8;
     private static final int MIN_KEYS_PER_THREAD = 128;
     /** One seek can show that a run of keys of one root is new, as appended ones are. It costs about this many lookups. */
@@ -26,7 +28,7 @@ final class SizeReader implements AutoCloseable {
 
     private static final byte[] NO_BYTES = {};
 
-    private final RocksDB rocks;
+    private final RocksDatabase database;
     private final SizeCache cache;
 
     /** Most replicas never serve the blocks around a replaced document, so caching them costs more than it saves. */
@@ -35,8 +37,8 @@ final class SizeReader implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("arcstore-store-lookup-", 0).daemon().factory());
 
-    SizeReader(RocksDB rocks, SizeCache cache) {
-        this.rocks = rocks;
+    SizeReader(RocksDatabase database, SizeCache cache) {
+        this.database = database;
         this.cache = cache;
     }
 
@@ -45,7 +47,7 @@ final class SizeReader implements AutoCloseable {
         return cache;
     }
 
-    /** Returns the length of the latest value of each of the ascending keys, or a negative number if it has none. */
+    /** Returns the length of the latest value of each of the ascending keys, or a negative number if it is absent or {@link #UNREADABLE}. */
     int[] readValueLengths(List<byte[]> keys) {
         int[] lengths = new int[keys.size()];
         int threadCount = Math.min(keys.size() / MIN_KEYS_PER_THREAD, MAX_THREAD_COUNT);
@@ -75,19 +77,28 @@ final class SizeReader implements AutoCloseable {
 
     /** Returns true if no key is stored from {@code firstKey} to {@code lastKey}, and false if one is or may be. */
     private boolean isRangeEmpty(byte[] firstKey, byte[] lastKey) throws RocksDBException {
-        try (Slice end = new Slice(Arrays.copyOf(lastKey, lastKey.length + 1));
+        try (Slice end = new Slice(RecordCodec.getSuccessor(lastKey));
                 ReadOptions options = new ReadOptions(readOptions)
                         .setIterateUpperBound(end)
                         .setMaxSkippableInternalKeys(MIN_KEYS_PER_SEEK);
-                RocksIterator iterator = rocks.newIterator(options)) {
+                RocksIterator iterator = database.rocks().newIterator(options)) {
             iterator.seek(firstKey);
             iterator.status();
             return !iterator.isValid();
         } catch (RocksDBException exception) {
-            if (RocksDatabase.hasStatus(exception, Status.Code.Incomplete)) {
+            if (RocksErrors.hasStatus(exception, Status.Code.Incomplete) || RocksErrors.isDamage(exception)) {
                 return false;
             }
             throw exception;
+        }
+    }
+
+    private int readValueLength(byte[] key) throws RocksDBException {
+        try {
+            return database.rocks().get(readOptions, key, NO_BYTES);
+        } catch (RocksDBException exception) {
+            database.reportDamageOrThrow(exception);
+            return UNREADABLE;
         }
     }
 
@@ -101,11 +112,11 @@ final class SizeReader implements AutoCloseable {
                 boolean isNew =
                         runEnd - index >= MIN_KEYS_PER_SEEK && isRangeEmpty(keys.get(index), keys.get(runEnd - 1));
                 for (; index < runEnd; index++) {
-                    lengths[index] = isNew ? RocksDB.NOT_FOUND : rocks.get(readOptions, keys.get(index), NO_BYTES);
+                    lengths[index] = isNew ? RocksDB.NOT_FOUND : readValueLength(keys.get(index));
                 }
             }
         } catch (RocksDBException exception) {
-            throw RocksDatabase.translateException(exception);
+            throw RocksErrors.toFatalError(exception);
         }
     }
 }

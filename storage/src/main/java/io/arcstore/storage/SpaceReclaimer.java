@@ -16,6 +16,7 @@ import org.rocksdb.Range;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 
 /**
  * Compacts deleted data sooner than RocksDB would, to free its disk space and to keep scans from stepping over it. It
@@ -138,10 +139,11 @@ final class SpaceReclaimer implements AutoCloseable {
         }
     }
 
-    /** Work that finds the disk full stays due. */
+    /** Work that meets a full disk, damage or a salvage stays due. */
     private void runRound() throws RocksDBException, IOException {
         disk.applyBudget();
         Deque<KeyRange> ranges = takeRanges();
+        database.getAccessLock().lock();
         try {
             while (!ranges.isEmpty() && !(ranges.size() > MAX_RANGES_BEFORE_FULL_COMPACTION && isFullCompactionDue())) {
                 KeyRange range = ranges.getFirst();
@@ -156,10 +158,11 @@ final class SpaceReclaimer implements AutoCloseable {
                 ranges.clear();
             }
         } catch (RocksDBException exception) {
-            if (!DataDisk.isOutOfSpace(exception)) {
-                throw exception;
+            if (!DataDisk.isOutOfSpace(exception) && !RocksErrors.hasStatus(exception, Status.Code.Incomplete)) {
+                database.reportDamageOrThrow(exception);
             }
         } finally {
+            database.getAccessLock().unlock();
             restoreRanges(ranges);
         }
     }

@@ -70,10 +70,18 @@ final class StoreSpaceMonitor implements AutoCloseable {
     }
 
     private StoreFootprint pollStore() {
+        // A reopening can wait for the monitor of the disk, which this thread holds.
+        if (!database.getAccessLock().tryLock()) {
+            return footprint;
+        }
         try {
-            footprint = inspectDatabase(database.rocks(), database.metadata());
+            if (database.isOpen()) {
+                footprint = inspectDatabase(database.rocks(), database.metadata());
+            }
         } catch (RocksDBException _) {
             // A table file is unreadable. The last footprint stays in force until that is repaired.
+        } finally {
+            database.getAccessLock().unlock();
         }
         return footprint;
     }

@@ -7,10 +7,12 @@ import io.arcstore.node.port.StoreOperation.TrackUsage;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -86,6 +88,22 @@ final class UsageTable {
                             ? counter.withUsage(Usage.ZERO, 0)
                             : counter.withUsage(counter.usage(), ++lastMeasurementId));
         }
+    }
+
+    /** Makes the usage of a tracked arc an estimate until a new measurement ends. */
+    void invalidateCounter(long arcId) {
+        UsageCounter counter = counters.get(arcId);
+        if (counter != null) {
+            putCounter(arcId, counter.withUsage(counter.usage(), ++lastMeasurementId));
+        }
+    }
+
+    void invalidateCounters(Predicate<UsageCounter> condition) {
+        List<Long> arcIds = counters.entrySet().stream()
+                .filter(entry -> condition.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        arcIds.forEach(this::invalidateCounter);
     }
 
     /** Corrects a counter by the error that {@code initial} had, unless a later measurement has superseded this one. */

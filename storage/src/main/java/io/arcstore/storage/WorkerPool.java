@@ -3,6 +3,8 @@ package io.arcstore.storage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -17,12 +19,19 @@ final class WorkerPool implements AutoCloseable {
 
     private final ThreadPoolExecutor executor;
     private final CallbackDispatcher dispatcher;
+    private final @Nullable Lock taskLock;
 
     interface Task {
         void run() throws Exception;
     }
 
     WorkerPool(String name, int threadCount, CallbackDispatcher dispatcher) {
+        this(name, threadCount, dispatcher, null);
+    }
+
+    /** @param taskLock held while a task runs */
+    WorkerPool(String name, int threadCount, CallbackDispatcher dispatcher, @Nullable Lock taskLock) {
+        this.taskLock = taskLock;
         this.dispatcher = dispatcher;
         executor = new ThreadPoolExecutor(
                 threadCount,
@@ -38,14 +47,21 @@ final class WorkerPool implements AutoCloseable {
 
     void submitTask(Task task) {
         executor.execute(() -> {
+            if (taskLock != null) {
+                taskLock.lock();
+            }
             try {
                 if (!dispatcher.isStopped()) {
                     task.run();
                 }
             } catch (RocksDBException exception) {
-                dispatcher.reportFailure(RocksDatabase.translateException(exception));
+                dispatcher.reportFailure(RocksErrors.toFatalError(exception));
             } catch (Throwable failure) {
                 dispatcher.reportFailure(failure);
+            } finally {
+                if (taskLock != null) {
+                    taskLock.unlock();
+                }
             }
         });
     }

@@ -50,8 +50,8 @@ class DataDirectoryTest {
 
     @Test
     void newerFormatIsRefused() throws IOException {
-        DurableFiles.writeLines(path.resolve("identity"), List.of("arcstore-data-directory 3"));
-        assertOpenFails("n1", "reads format versions 1 and 2");
+        DurableFiles.writeLines(path.resolve("identity"), List.of("arcstore-data-directory 4"));
+        assertOpenFails("n1", "reads format versions 1 to 3");
     }
 
     @Test
@@ -64,13 +64,18 @@ class DataDirectoryTest {
         assertThat(DurableFiles.readLines(identity)).isEqualTo(originalLines);
 
         assertThat(readDirectoryId(path)).isEqualTo("directory-7");
-        assertThat(DurableFiles.readLines(identity)).containsExactly("arcstore-data-directory 2", "n1", "directory-7");
+        assertThat(DurableFiles.readLines(identity)).containsExactly("arcstore-data-directory 3", "n1", "directory-7");
     }
 
     @Test
-    void damagedIdentityIsRefused() throws IOException {
-        readDirectoryId(path);
+    void damagedIdentityIsRestoredFromItsCopyAndRefusedWithoutOne() throws IOException {
+        String directoryId = readDirectoryId(path);
+        for (String name : List.of("identity", "identity.copy", "identity")) {
+            TestFiles.flipBit(path.resolve(name), 35, 0);
+            assertThat(readDirectoryId(path)).isEqualTo(directoryId);
+        }
         TestFiles.flipBit(path.resolve("identity"), 35, 0);
+        TestFiles.flipBit(path.resolve("identity.copy"), 35, 0);
         assertOpenFails("n1", "does not match its checksum");
     }
 
@@ -82,8 +87,8 @@ class DataDirectoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"log", "documents", "documents/CURRENT", "documents/*.sst", "documents/MANIFEST-*"})
-    void lostFilesAreCorruptionAndQuarantineRestartsEmpty(String lostGlob) throws IOException {
+    @ValueSource(strings = {"log", "documents"})
+    void lostStoreIsCorruptionAndQuarantineRestartsEmpty(String lostName) throws IOException {
         String directoryId = readDirectoryId(path);
         try (DataDirectory directory = DataDirectory.open(path, "n1")) {
             DataDirectory.Stores stores = openStores(directory);
@@ -93,10 +98,7 @@ class DataDirectoryTest {
             stores.documents().flush(() -> completed.add("flush"));
             loop.runUntil(() -> !completed.isEmpty());
         }
-        var matcher = path.getFileSystem().getPathMatcher("glob:**/stores/" + lostGlob);
-        try (var files = Files.walk(path)) {
-            Files.move(files.filter(matcher::matches).toList().getFirst(), path.resolve("lost"));
-        }
+        Files.move(path.resolve("stores").resolve(lostName), path.resolve("lost"));
         try (DataDirectory directory = DataDirectory.open(path, "n1")) {
             assertThatThrownBy(() -> openStores(directory)).isInstanceOf(CorruptDataException.class);
             assertThat(directory.quarantine()).isNotEmptyDirectory();

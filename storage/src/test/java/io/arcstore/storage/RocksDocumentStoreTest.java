@@ -172,29 +172,6 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
                 .containsExactly(0L, 500L, 1001L);
     }
 
-    @Test
-    void damagedBlockIsReportedAsCorruptionAndNotAsAnAbsentDocument() throws IOException {
-        writeBatch(createIncompressiblePuts(0, 1000));
-        awaitCallback(store::flush);
-        closeStore();
-        TestFiles.flipBit(TestFiles.listFiles(directory, ".sst").getFirst(), 500_000, 0);
-        reopenStore();
-        List<Integer> results = new ArrayList<>();
-        store.read(
-                view -> {
-                    var cursor = view.openCursor(0, Interval.ALL, false);
-                    int documentCount = 0;
-                    while (cursor.advance() != null) {
-                        documentCount++;
-                    }
-                    return documentCount;
-                },
-                results::add);
-        assertThat(loop.awaitFatalError()).isInstanceOf(CorruptDataException.class);
-        loop.runQueuedCallbacks();
-        assertThat(results).isEmpty();
-    }
-
     /** Leaves the children 0 and {@code deletedCount + 1}. */
     private void writeAndDeleteInnerChildren(int deletedCount, boolean isDescending) {
         writeBatch(List.of(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO)));

@@ -69,7 +69,7 @@ class LocalClusterIT {
         long runningPid = cluster.getNode("n1").pid();
         Path dataDirectory = Path.of(cluster.getNode("n3").dataDirectory());
         cluster.signalNode("n3", "TERM");
-        Files.writeString(dataDirectory.resolve("stores/documents/CURRENT"), "damaged");
+        Files.move(dataDirectory.resolve("stores/documents"), directory.resolve("lost-documents"));
 
         cluster.run("cluster", "start").requireSuccess();
 

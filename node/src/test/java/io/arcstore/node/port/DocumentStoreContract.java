@@ -14,6 +14,7 @@ import io.arcstore.model.Usage;
 import io.arcstore.node.port.StoreOperation.DeleteDocument;
 import io.arcstore.node.port.StoreOperation.DeleteInterval;
 import io.arcstore.node.port.StoreOperation.DeleteMetadata;
+import io.arcstore.node.port.StoreOperation.MarkDamaged;
 import io.arcstore.node.port.StoreOperation.PutDocument;
 import io.arcstore.node.port.StoreOperation.PutMetadata;
 import io.arcstore.node.port.StoreOperation.TrackUsage;
@@ -89,6 +90,60 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
         assertThat(scanVersions(store, 0, Interval.ofSubtree(encodeRoot(1)), true))
                 .containsExactly(5002L, 5001L);
         assertThat(awaitExactUsage(ARC_ID)).isEqualTo(sumUsage(documents));
+    }
+
+    @Test
+    void marksAreDurablePerLaneAndFixedInASnapshot() {
+        writeBatch(createPuts(1, 0, 10));
+        StoreSnapshot beforeDamage = store.openSnapshot();
+        writeBatch(List.of(new MarkDamaged(0, Interval.ALL)));
+        StoreSnapshot withDamage = store.openSnapshot();
+        writeBatch(createPuts(1, 0, 3000));
+
+        assertThat(scanVersions(beforeDamage, 0, Interval.ALL, false)).hasSize(10);
+        assertThat(listMarks(withDamage, 0)).containsExactly(Interval.ALL);
+        assertThat(listMarks(store, 1)).isEmpty();
+        beforeDamage.close();
+        withDamage.close();
+        awaitCallback(store::flush);
+        reopenStore();
+        assertThat(store.hasDamage()).isTrue();
+        assertThat(listMarks(store, 0)).hasSize(3001);
+
+        writeBatch(List.of(new DeleteInterval(
+                ARC_ID, 0, new Interval(encodeRoot(1), encodeRoot(1).getSubtreeEnd()))));
+        assertThat(listMarks(store, 0))
+                .containsExactly(
+                        new Interval(Position.MIN, encodeRoot(1)),
+                        new Interval(encodeRoot(1).getSubtreeEnd(), Position.MAX));
+        writeBatch(List.of(new DeleteInterval(ARC_ID, 0, Interval.ALL)));
+        assertThat(store.hasDamage()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void readsFailExactlyWhereNoWriteHasReplacedAMark(int seed) {
+        Random random = new Random(seed);
+        DamageModel model = new DamageModel();
+        for (int batchIndex = 0; batchIndex < 40; batchIndex++) {
+            List<StoreOperation> batch = new ArrayList<>();
+            for (int count = random.nextInt(5); count >= 0; count--) {
+                if (random.nextInt(4) == 0) {
+                    batch.add(new MarkDamaged(0, drawInterval(random)));
+                } else {
+                    addRandomOperations(random, batch, new TreeMap<>());
+                }
+            }
+            batch.removeIf(TrackUsage.class::isInstance);
+            batch.forEach(model::applyOperation);
+            writeBatch(batch);
+
+            assertThat(store.hasDamage()).isEqualTo(!model.marks().isEmpty());
+            assertThat(listMarks(store, 0)).isEqualTo(model.marks().toList());
+            for (int readIndex = 0; readIndex < 10; readIndex++) {
+                verifyRandomReads(random, model);
+            }
+        }
     }
 
     @Test
@@ -289,6 +344,23 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
             return found;
         });
         assertThat(versions).as("%s, isDescending=%s", interval, isDescending).isEqualTo(expectedVersions);
+    }
+
+    private void verifyRandomReads(Random random, DamageModel model) {
+        Interval interval = drawInterval(random);
+        Position position = drawPosition(random, random.nextInt(RANDOM_ROOT_COUNT));
+        boolean isDescending = random.nextBoolean();
+        Interval remaining = interval.intersect(
+                isDescending ? new Interval(Position.MIN, position) : new Interval(position, Position.MAX));
+        long version = readResult(store, view -> DamageModel.findVersion(view, 0, position));
+        List<Long> versions =
+                readResult(store, view -> DamageModel.scanVersions(view, 0, interval, isDescending, position));
+        assertThat(version).isEqualTo(model.predictLookup(position));
+        assertThat(versions).isEqualTo(remaining.isEmpty() ? List.of() : model.predictScan(remaining, isDescending));
+    }
+
+    private List<Interval> listMarks(StoreReader reader, int lane) {
+        return readResult(reader, view -> DamageModel.listMarks(view, lane, Interval.ALL));
     }
 
     private static Interval drawInterval(Random random) {

@@ -1,0 +1,121 @@
+package io.arcstore.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Second copies of the bytes whose damage would cost more than one block of documents: the manifest, the metadata tables,
+ * and the tail of each document table. A copy follows its original by moments. See journal/table-salvage.md.
+ */
+final class FileCopies {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FileCopies.class);
+
+    private final Path copyDirectory;
+
+    FileCopies(Path databaseDirectory) {
+        copyDirectory = databaseDirectory.resolve("copies");
+    }
+
+    FileCopy getCopy(Path original) {
+        return new FileCopy(original, copyDirectory.resolve(original.getFileName() + ".copy"));
+    }
+
+    /**
+     * Repairs {@code manifest} from its copy, and returns whether it was damaged. A missing one stays missing, because RocksDB
+     * may still append to the unlinked file.
+     */
+    synchronized boolean restoreManifest(Path manifest) throws IOException {
+        return Files.exists(manifest) && getCopy(manifest).differsFromOriginal() && restoreFile(manifest);
+    }
+
+    /**
+     * Rewrites the copied part of {@code file}, and returns whether that differed. It writes equal pages too, because the
+     * page cache can hide damage on the disk.
+     */
+    synchronized boolean restoreFile(Path file) throws IOException {
+        FileCopy copy = getCopy(file);
+        boolean wasDifferent = copy.differsFromOriginal();
+        copy.restoreOriginal();
+        if (wasDifferent) {
+            LOGGER.warn("Damaged file: {} was overwritten with the pages in {}. Check the disk.", file, copy.copy());
+        }
+        return wasDifferent;
+    }
+
+    void restoreMetadataTables(LiveFiles files) {
+        try {
+            for (TableFile table : files.tables()) {
+                if (table.isMetadata()) {
+                    var _ = restoreFile(table.path());
+                }
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Deletes the copy of an intact {@code file} if it is damaged, so that the next update replaces it. Returns whether it was. */
+    synchronized boolean deleteCopyIfDamaged(Path file) throws IOException {
+        FileCopy copy = getCopy(file);
+        return !copy.isCopyIntact() && Files.deleteIfExists(copy.copy());
+    }
+
+    /**
+     * Copies the manifest and the new tables, deletes the other copies, and returns whether the manifest was damaged. After a
+     * failure, the next update catches up.
+     */
+    synchronized boolean updateCopies(LiveFiles files) {
+        boolean wasManifestDamaged = false;
+        try {
+            wasManifestDamaged = restoreManifest(files.manifest());
+            DurableFiles.createDirectories(copyDirectory);
+            deleteObsoleteCopies(files);
+            copyManifest(files.manifest());
+            for (TableFile table : files.tables()) {
+                if (!getCopy(table.path()).exists()) {
+                    copyTable(table);
+                }
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot update the file copies in {}: {}", copyDirectory, exception.toString());
+        }
+        return wasManifestDamaged;
+    }
+
+    private void deleteObsoleteCopies(LiveFiles files) throws IOException {
+        Set<Path> obsoleteCopies = new HashSet<>(DurableFiles.listFiles(copyDirectory, "*"));
+        obsoleteCopies.remove(getCopy(files.manifest()).copy());
+        files.tables()
+                .forEach(table -> obsoleteCopies.remove(getCopy(table.path()).copy()));
+        for (Path copy : obsoleteCopies) {
+            Files.delete(copy);
+        }
+    }
+
+    private void copyManifest(Path manifest) throws IOException {
+        FileCopy copy = getCopy(manifest);
+        try {
+            copy.writeCopy(0);
+        } catch (IOException exception) {
+            // In the place of a lost manifest, an outdated one would make RocksDB delete the newer tables.
+            Files.deleteIfExists(copy.copy());
+            throw exception;
+        }
+    }
+
+    private void copyTable(TableFile table) throws IOException {
+        try (TableReader reader = new TableReader(table.path())) {
+            getCopy(table.path()).writeCopy(table.isMetadata() ? 0 : reader.getTailOffset());
+        } catch (RocksDBException | NoSuchFileException exception) {
+            LOGGER.debug("Table {} gets no copy, because it is damaged or was compacted", table.path(), exception);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.IntervalSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A set of document keys: one {@link IntervalSet} per lane. */
+final class KeyRangeSet {
+    private final Map<Integer, IntervalSet> intervalsByLane = new TreeMap<>();
+
+    /** Returns the ranges in ascending order. They neither overlap nor touch. */
+    List<KeyRange> getRanges() {
+        return intervalsByLane.entrySet().stream()
+                .flatMap(entry ->
+                        entry.getValue().toList().stream().map(interval -> new KeyRange(entry.getKey(), interval)))
+                .toList();
+    }
+
+    boolean isEmpty() {
+        return intervalsByLane.isEmpty();
+    }
+
+    void clear() {
+        intervalsByLane.clear();
+    }
+
+    /** {@code range} must not be empty. */
+    void addRange(KeyRange range) {
+        intervalsByLane.computeIfAbsent(range.lane(), _ -> new IntervalSet()).add(range.interval());
+    }
+
+    void removeRange(KeyRange range) {
+        intervalsByLane.computeIfPresent(range.lane(), (_, intervals) -> {
+            intervals.remove(range.interval());
+            return intervals.isEmpty() ? null : intervals;
+        });
+    }
+
+    /** Returns the parts of {@code range} that are in this set, in ascending order. */
+    List<KeyRange> intersectRange(KeyRange range) {
+        IntervalSet intervals = intervalsByLane.get(range.lane());
+        return intervals == null
+                ? List.of()
+                : intervals.intersect(range.interval()).stream()
+                        .map(part -> new KeyRange(range.lane(), part))
+                        .toList();
+    }
+}

@@ -1,0 +1,60 @@
+package io.arcstore.storage;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.port.DamagedDataException;
+import io.arcstore.node.port.DocumentCursor;
+import org.jspecify.annotations.Nullable;
+
+/** A cursor that throws {@link DamagedDataException} instead of stepping onto or over a marked position. */
+final class MarkCheckingCursor implements DocumentCursor {
+    private final DocumentCursor delegate;
+    private final DamageMarks marks;
+    private final int lane;
+    private final boolean isDescending;
+    private Interval remaining;
+    private @Nullable Interval nextMark;
+
+    MarkCheckingCursor(DocumentCursor delegate, DamageMarks marks, KeyRange range, boolean isDescending) {
+        this.delegate = delegate;
+        this.marks = marks;
+        this.isDescending = isDescending;
+        lane = range.lane();
+        remaining = range.interval();
+        nextMark = marks.findMarkedPart(range, isDescending);
+    }
+
+    @Override
+    public @Nullable Position advance() {
+        Position position = delegate.advance();
+        if (nextMark != null && (position == null || hasReached(position, nextMark))) {
+            throw new DamagedDataException("the scan has reached a damaged interval in lane " + lane);
+        }
+        return position;
+    }
+
+    @Override
+    public StoredDocument getDocument() {
+        return delegate.getDocument();
+    }
+
+    @Override
+    public void skipTo(Position boundary) {
+        delegate.skipTo(boundary);
+        remaining = remaining.intersect(
+                isDescending ? new Interval(remaining.start(), boundary) : new Interval(boundary, remaining.end()));
+        if (nextMark != null && !nextMark.overlaps(remaining)) {
+            nextMark = marks.findMarkedPart(new KeyRange(lane, remaining), isDescending);
+        }
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+
+    private boolean hasReached(Position position, Interval mark) {
+        return isDescending ? position.isBefore(mark.end()) : !position.isBefore(mark.start());
+    }
+}

@@ -1,0 +1,92 @@
+package io.arcstore.storage;
+
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.CompactionJobInfo;
+import org.rocksdb.ExternalFileIngestionInfo;
+import org.rocksdb.FlushJobInfo;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.TableFileCreationInfo;
+import org.rocksdb.TableFileCreationReason;
+
+/**
+ * Passes on the results of the background jobs of RocksDB, which ignores their failures without its paranoid checks. It does
+ * not use {@code onBackgroundError}, because the Java binding has no constant for a flush without a write-ahead log.
+ */
+final class RocksEventListener extends AbstractEventListener {
+    private volatile @Nullable Handler handler;
+
+    /** Its methods run on any thread, and must not block. */
+    interface Handler {
+        void onFilesChanged();
+
+        void onDamage(RocksDBException exception);
+
+        /** Receives a failure that is neither damage to a live table nor a lack of space. */
+        void onFailure(RocksDBException exception);
+    }
+
+    RocksEventListener() {
+        super(
+                EnabledEventCallback.ON_TABLE_FILE_CREATED,
+                EnabledEventCallback.ON_FLUSH_COMPLETED,
+                EnabledEventCallback.ON_COMPACTION_COMPLETED,
+                EnabledEventCallback.ON_EXTERNAL_FILE_INGESTED);
+    }
+
+    /** Earlier events are dropped. A failed job is repeated. */
+    void setHandler(Handler newHandler) {
+        handler = newHandler;
+    }
+
+    void reportDamage(RocksDBException exception) {
+        if (handler != null) {
+            handler.onDamage(exception);
+        }
+    }
+
+    @Override
+    public void onTableFileCreated(TableFileCreationInfo creation) {
+        if (creation.getReason() == TableFileCreationReason.FLUSH) {
+            reportIfFailure(new RocksDBException(creation.getStatus()));
+        }
+    }
+
+    @Override
+    public void onFlushCompleted(RocksDB rocks, FlushJobInfo job) {
+        reportFilesChanged();
+    }
+
+    @Override
+    public void onCompactionCompleted(RocksDB rocks, CompactionJobInfo job) {
+        RocksDBException result = new RocksDBException(job.status());
+        if (RocksErrors.hasStatus(result, Status.Code.Ok)) {
+            reportFilesChanged();
+        } else if (RocksErrors.isDamage(result)) {
+            reportDamage(result);
+        } else {
+            reportIfFailure(result);
+        }
+    }
+
+    @Override
+    public void onExternalFileIngested(RocksDB rocks, ExternalFileIngestionInfo ingestion) {
+        reportFilesChanged();
+    }
+
+    private void reportFilesChanged() {
+        if (handler != null) {
+            handler.onFilesChanged();
+        }
+    }
+
+    private void reportIfFailure(RocksDBException result) {
+        boolean isFailure = RocksErrors.hasStatus(result, Status.Code.IOError)
+                || RocksErrors.hasStatus(result, Status.Code.Corruption);
+        if (handler != null && isFailure && !DataDisk.isOutOfSpace(result)) {
+            handler.onFailure(result);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.arcstore.storage;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
+
+/** A table file as the manifest describes it. {@code keys} includes the extent of its range tombstones. */
+record TableFile(Path path, boolean isMetadata, int level, long byteCount, KeySpan keys) {
+    static final String SUFFIX = ".sst";
+
+    TableFile(LiveFileMetaData file) {
+        this(
+                Path.of(file.path(), file.fileName()),
+                !Arrays.equals(file.columnFamilyName(), RocksDB.DEFAULT_COLUMN_FAMILY),
+                file.level(),
+                file.size(),
+                new KeySpan(file.smallestKey(), RecordCodec.getSuccessor(file.largestKey())));
+    }
+
+    String getName() {
+        return String.valueOf(path.getFileName());
+    }
+
+    long getNumber() {
+        return Long.parseLong(getName().replace(SUFFIX, ""));
+    }
+}

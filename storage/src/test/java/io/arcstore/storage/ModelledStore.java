@@ -1,0 +1,227 @@
+package io.arcstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Usage;
+import io.arcstore.node.port.DamageModel;
+import io.arcstore.node.port.DocumentImport;
+import io.arcstore.node.port.StoreContract;
+import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.StoreOperation.DeleteInterval;
+import io.arcstore.node.port.StoreOperation.DocumentChange;
+import io.arcstore.node.port.StoreOperation.PutDocument;
+import io.arcstore.node.port.StoreView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A store, and a model of what was written to it. The arc id of each lane is the lane. */
+final class ModelledStore extends StoreContract<RocksDocumentStore> implements AutoCloseable {
+    static final int LANE_COUNT = 3;
+
+    private static final Interval WHOLE_LANE = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
+
+    private final Path directory;
+    private final TestEventLoop loop = new TestEventLoop();
+    private final List<DamageModel> models =
+            Stream.generate(DamageModel::new).limit(LANE_COUNT).toList();
+    private final Map<String, String> expectedMetadata = new TreeMap<>();
+    private RocksDocumentStore store;
+    private DataDisk disk;
+    private long lastVersion;
+
+    ModelledStore(Path directory) {
+        this.directory = directory;
+        restartStore();
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+            store.write(List.of(new StoreOperation.TrackUsage(lane, lane, Interval.ALL, Usage.ZERO)), () -> {});
+        }
+    }
+
+    static Position encodeChild(int root, int child) {
+        return PositionCodec.encode(Coordinate.parse("users/" + root + "/orders/" + child), RootDepths.DEFAULT);
+    }
+
+    @Override
+    protected RocksDocumentStore restartStore() {
+        boolean isNew = store == null;
+        close();
+        try {
+            disk = DataDisk.open(directory);
+            store = RocksDocumentStore.open(directory, disk, isNew, 16 << 20, loop, loop::recordFatalError);
+            return store;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    protected void runUntil(BooleanSupplier condition) {
+        loop.runUntil(condition);
+    }
+
+    @Override
+    public void close() {
+        if (store != null) {
+            disk.close();
+            store.close();
+        }
+    }
+
+    RocksDocumentStore getStore() {
+        return store;
+    }
+
+    /** Returns a put of incompressible bytes with a new version. */
+    PutDocument createPut(int lane, Position position, int byteCount) {
+        byte[] json = new byte[byteCount];
+        new Random(++lastVersion).nextBytes(json);
+        return new PutDocument(lane, lane, new StoredDocument(position, lastVersion, json));
+    }
+
+    /** Writes {@code changes} and a metadata record. */
+    void writeChanges(List<? extends DocumentChange> changes) {
+        changes.forEach(change -> models.get(change.lane()).applyOperation(change));
+        byte[] key = {(byte) ++lastVersion};
+        String value = HexFormat.of().toHexDigits(lastVersion);
+        expectedMetadata.put(HexFormat.of().formatHex(key), value);
+        List<StoreOperation> batch = new ArrayList<>(changes);
+        batch.add(new StoreOperation.PutMetadata(key, HexFormat.of().parseHex(value)));
+        awaitCallback(callback -> store.write(batch, callback));
+    }
+
+    /** Replaces the documents from the first to the last of the ascending {@code puts}. */
+    void importDocuments(int lane, List<PutDocument> puts) {
+        List<StoredDocument> documents =
+                puts.stream().map(PutDocument::document).toList();
+        Position end = documents.getLast().position().getSuccessor();
+        writeChanges(List.of(
+                new DeleteInterval(lane, lane, new Interval(documents.getFirst().position(), end))));
+        DocumentImport documentImport = store.startImport(lane, lane);
+        awaitCallback(callback -> documentImport.append(documents, true, callback));
+        documentImport.commit();
+        puts.forEach(models.get(lane)::applyOperation);
+        writeChanges(List.of());
+    }
+
+    void flushStore() {
+        awaitCallback(store::flush);
+    }
+
+    int verifyFiles() {
+        return awaitResult(callback -> store.verifyFiles(Long.MAX_VALUE, callback::accept));
+    }
+
+    /** Returns the live tables, largest first. */
+    List<TableFile> listTables(boolean isMetadata) {
+        return store.getDatabase().listLiveFiles().tables().stream()
+                .filter(table -> table.isMetadata() == isMetadata)
+                .sorted(Comparator.comparingLong(TableFile::byteCount).reversed())
+                .toList();
+    }
+
+    long findVersion(int lane, Position position) {
+        return readView(view -> DamageModel.findVersion(view, lane, position));
+    }
+
+    List<Long> scanVersions(int lane, Interval interval, boolean isDescending) {
+        return readView(view -> DamageModel.scanVersions(view, lane, interval, isDescending, null));
+    }
+
+    /** Asserts that a scan of {@code interval} and a lookup of its start are right, as far as they answer. */
+    void assertRightOrDamaged(int lane, Interval interval, boolean isDescending) {
+        DamageModel model = models.get(lane);
+        assertThat(findVersion(lane, interval.start()))
+                .isIn(model.predictLookup(interval.start()), DamageModel.DAMAGED);
+        List<Long> expected = model.predictScan(interval, isDescending);
+        List<Long> versions = scanVersions(lane, interval, isDescending);
+        boolean isDamaged = versions.remove((Long) DamageModel.DAMAGED);
+        assertThat(versions)
+                .isEqualTo(isDamaged ? expected.stream().limit(versions.size()).toList() : expected);
+    }
+
+    /** Asserts that everything outside the marks is readable and right, and returns the number of documents inside them. */
+    int countLostDocuments() {
+        int lostCount = 0;
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+            IntervalSet unmarked = IntervalSet.copyOf(List.of(Interval.ALL));
+            for (Interval mark : listMarks(lane)) {
+                unmarked.remove(mark);
+                lostCount += getExpectedDocuments(lane, mark).size();
+            }
+            for (Interval interval : unmarked.toList()) {
+                assertThat(scanVersions(lane, interval, false))
+                        .isEqualTo(models.get(lane).predictScan(interval, false));
+            }
+        }
+        return lostCount;
+    }
+
+    /** Replaces each marked interval with the content of the model, as a peer would. */
+    void repairMarks() {
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+            List<DocumentChange> changes = new ArrayList<>();
+            for (Interval mark : listMarks(lane)) {
+                changes.add(new DeleteInterval(lane, lane, mark));
+                for (StoredDocument document : getExpectedDocuments(lane, mark)) {
+                    changes.add(new PutDocument(lane, lane, document));
+                }
+            }
+            writeChanges(changes);
+        }
+    }
+
+    /** Asserts that the documents, the usage and the metadata are complete and right. */
+    void assertComplete() {
+        assertThat(store.hasDamage()).isFalse();
+        assertThat(countLostDocuments()).isZero();
+        runUntil(() -> IntStream.range(0, LANE_COUNT).allMatch(store::isUsageExact));
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+            Collection<StoredDocument> documents = getExpectedDocuments(lane, Interval.ALL);
+            assertThat(store.getUsage(lane))
+                    .isEqualTo(new Usage(
+                            documents.size(),
+                            documents.stream()
+                                    .mapToLong(StoredDocument::getByteCount)
+                                    .sum()));
+        }
+        Map<String, String> metadata = new TreeMap<>();
+        store.loadMetadata((key, value) ->
+                metadata.put(HexFormat.of().formatHex(key), HexFormat.of().formatHex(value)));
+        assertThat(metadata).isEqualTo(expectedMetadata);
+    }
+
+    private List<Interval> listMarks(int lane) {
+        return readView(view -> DamageModel.listMarks(view, lane, WHOLE_LANE));
+    }
+
+    private Collection<StoredDocument> getExpectedDocuments(int lane, Interval interval) {
+        return models.get(lane)
+                .documents()
+                .subMap(interval.start(), interval.end())
+                .values();
+    }
+
+    private <T> T readView(Function<StoreView, T> task) {
+        return awaitResult(callback -> store.read(task, callback));
+    }
+}
