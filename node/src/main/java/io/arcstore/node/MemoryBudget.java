@@ -3,25 +3,34 @@ package io.arcstore.node;
 import io.arcstore.model.Limits;
 
 /**
- * Every byte limit of a node, derived from its {@code --memory}. The launcher makes half of that the heap. The other half
- * holds the store, the socket buffers and the JVM. The measurements are in journal/memory-budget.md.
+ * Every byte limit of a node, derived from its {@code --memory}. The launcher makes half of that the heap, but leaves at least
+ * 296 MiB for the store, the socket buffers and the JVM. The measurements are in journal/memory-budget.md.
  *
  * @param cacheBytes the cache of recently read roots
  * @param retainedLogBytes the applied entries that stay in memory for replicas that are behind
+ * @param deduplicationBytes the recorded write results, and again the idempotency keys
  * @param bufferBytes the unit in which requests, results and frames in progress are limited
  * @param smallReplyBytes the largest result that never waits for a larger one
  * @param storeBytes the native memory of the store's memtables and block cache
  */
 public record MemoryBudget(
-        long cacheBytes, long retainedLogBytes, long bufferBytes, int smallReplyBytes, long storeBytes) {
+        long cacheBytes,
+        long retainedLogBytes,
+        long deduplicationBytes,
+        long bufferBytes,
+        int smallReplyBytes,
+        long storeBytes) {
     /** The smallest {@code --memory} that holds the JVM and requests of the sizes in {@link Limits}. */
     public static final long MIN_PROCESS_BYTES = 512 << 20;
 
-    /** The heap that the largest requests need beyond their proportional share. The cache gets none of it. */
+    /** The heap at {@link #MIN_PROCESS_BYTES}. */
+    public static final long MIN_HEAP_BYTES = 216 << 20;
+
+    /** The heap that the largest requests need beyond their proportional share. Caches get none of it. */
     private static final long FIXED_HEAP_BYTES = 192 << 20;
 
     /** What the JVM's code, metadata and stacks need beyond their proportional share. It is taken from the store. */
-    private static final long FIXED_NATIVE_BYTES = 96 << 20;
+    private static final long FIXED_NATIVE_BYTES = 128 << 20;
 
     private static final int CONNECTION_BYTES = 32 << 10;
     private static final int MAX_CONNECTION_COUNT = 16_384;
@@ -30,20 +39,24 @@ public record MemoryBudget(
 
     /** Returns the budget of a process whose heap is {@code heapBytes}. */
     public static MemoryBudget ofHeap(long heapBytes) {
+        long cacheBytes = Math.max(MIN_CACHE_BYTES, (heapBytes - FIXED_HEAP_BYTES) * 2 / 5);
         return new MemoryBudget(
-                Math.max(MIN_CACHE_BYTES, (heapBytes - FIXED_HEAP_BYTES) * 2 / 5),
+                cacheBytes,
                 heapBytes / 8,
+                Math.min(heapBytes / 8, cacheBytes / 2),
                 Math.max(Limits.MAX_REPLY_BYTES, heapBytes / 32),
                 256 << 10,
                 Math.max(MIN_STORE_BYTES, heapBytes / 2 - FIXED_NATIVE_BYTES));
     }
 
     public MemoryBudget withCacheAndLogBytes(long newCacheBytes, long newRetainedLogBytes) {
-        return new MemoryBudget(newCacheBytes, newRetainedLogBytes, bufferBytes, smallReplyBytes, storeBytes);
+        return new MemoryBudget(
+                newCacheBytes, newRetainedLogBytes, newRetainedLogBytes, bufferBytes, smallReplyBytes, storeBytes);
     }
 
     public MemoryBudget withSmallReplyBytes(int newSmallReplyBytes) {
-        return new MemoryBudget(cacheBytes, retainedLogBytes, bufferBytes, newSmallReplyBytes, storeBytes);
+        return new MemoryBudget(
+                cacheBytes, retainedLogBytes, deduplicationBytes, bufferBytes, newSmallReplyBytes, storeBytes);
     }
 
     /** Returns the limit of log records that wait for a sync: at least two of the largest writes. */
@@ -78,11 +91,11 @@ public record MemoryBudget(
 
     /** Returns the size of recorded write results above which they expire early. Above twice that they are trimmed. */
     public long getWriteResultBytes() {
-        return retainedLogBytes;
+        return deduplicationBytes;
     }
 
     public long getIdempotencyKeyBytes() {
-        return retainedLogBytes;
+        return deduplicationBytes;
     }
 
     /** Returns the limit of unanswered client requests. */

@@ -29,8 +29,7 @@ public record NodeOptions(
             long demotionNanos,
             int treeFanOut) {
         this(
-                MemoryBudget.ofHeap(MemoryBudget.MIN_PROCESS_BYTES / 2)
-                        .withCacheAndLogBytes(cacheBytes, retainedLogBytes),
+                MemoryBudget.ofHeap(MemoryBudget.MIN_HEAP_BYTES).withCacheAndLogBytes(cacheBytes, retainedLogBytes),
                 checkpointBytes,
                 snapshotChunkBytes,
                 maxRecordedResults,

@@ -27,11 +27,12 @@ final class MemorySize implements ITypeConverter<String> {
         long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxHeapSize")
                 .getValue());
-        if (heapBytes < MemoryBudget.MIN_PROCESS_BYTES / 2) {
+        if (heapBytes < MemoryBudget.MIN_HEAP_BYTES) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,
-                    "the heap is " + (heapBytes >> 20) + " MiB; a node needs at least " + MIN_MEBIBYTES / 2
-                            + " MiB, so pass --memory " + MIN_MEBIBYTES + "m or more, and no smaller -Xmx");
+                    "the heap is " + (heapBytes >> 20) + " MiB; a node needs at least "
+                            + (MemoryBudget.MIN_HEAP_BYTES >> 20) + " MiB, so pass --memory " + MIN_MEBIBYTES
+                            + "m or more, and no smaller -Xmx");
         }
         return heapBytes;
     }

@@ -53,7 +53,7 @@ final class PeerLink implements ReplyChannel {
     @Override
     public boolean hasCapacity() {
         Connection connection = findSendingConnection();
-        return !transport.getOutputBudget().isExhausted()
+        return !transport.getOutputBudget().isHalfUsed()
                 && (connection == null || connection.getUnsentBytes() < GUARANTEED_UNSENT_BYTES);
     }
 
