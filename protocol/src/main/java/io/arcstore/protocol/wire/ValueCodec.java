@@ -5,7 +5,7 @@ import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -144,12 +144,15 @@ interface ValueCodec {
             if (count == 1 && !allowsNull) {
                 return List.of(Objects.requireNonNull(element.read(input)));
             }
-            List<@Nullable Object> list = new ArrayList<>(Math.min(count, MAX_INITIAL_CAPACITY));
+            @Nullable Object[] elements = new Object[Math.min(count, MAX_INITIAL_CAPACITY)];
             for (int index = 0; index < count; index++) {
-                list.add(element.read(input));
+                if (index == elements.length) {
+                    elements = Arrays.copyOf(elements, Math.min(count, 2 * index));
+                }
+                elements[index] = element.read(input);
             }
             // A wrapper costs two virtual calls for each access.
-            return allowsNull ? Collections.unmodifiableList(list) : List.of(list.toArray());
+            return allowsNull ? Collections.unmodifiableList(Arrays.asList(elements)) : List.of(elements);
         }
 
         @Override
