@@ -1,6 +1,7 @@
 package io.arcstore.node.controller;
 
 import io.arcstore.model.Topology;
+import io.arcstore.node.core.RestartableTimer;
 import io.arcstore.protocol.EncodedStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -37,7 +38,6 @@ final class StatusPoll {
     private final Consumer<List<EncodedStatus>> onComplete;
     private final Map<String, EncodedStatus> statuses = new TreeMap<>();
     private final Set<String> awaitedNodeIds = new TreeSet<>();
-    private long currentTimerId;
     private boolean isCalling;
 
     /** A member below {@code expectedEpoch} is awaited like a silent one, because that epoch may still be in transit. */
@@ -49,23 +49,22 @@ final class StatusPoll {
     }
 
     void start(StatusRelay relay) {
+        RestartableTimer idleTimer = new RestartableTimer(host.getScheduler(), this::callAwaitedMembers);
         relay.queryMembers(expectedEpoch, batch -> {
             batch.forEach(this::addStatus);
-            restartIdleTimer();
+            idleTimer.start(TREE_IDLE_TIMEOUT_NANOS);
         });
     }
 
-    private void restartIdleTimer() {
-        long timerId = ++currentTimerId;
-        host.getScheduler().schedule(TREE_IDLE_TIMEOUT_NANOS, () -> {
-            if (timerId == currentTimerId && !isCalling) {
-                isCalling = true;
-                int callCount = 0;
-                for (String nodeId : awaitedNodeIds) {
-                    host.getScheduler().schedule(callCount++ * CALL_SPACING_NANOS, () -> callMember(nodeId, 1));
-                }
-            }
-        });
+    private void callAwaitedMembers() {
+        if (isCalling) {
+            return;
+        }
+        isCalling = true;
+        int callCount = 0;
+        for (String nodeId : awaitedNodeIds) {
+            host.getScheduler().schedule(callCount++ * CALL_SPACING_NANOS, () -> callMember(nodeId, 1));
+        }
     }
 
     private void callMember(String nodeId, int attempt) {

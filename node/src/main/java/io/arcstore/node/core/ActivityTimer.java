@@ -11,15 +11,14 @@ public final class ActivityTimer {
     static final long ACTIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private final Scheduler scheduler;
+    private final RestartableTimer roundTimer;
     private final long activeRoundCount;
     private final Runnable periodicWork;
     private long roundsSinceActivity;
-    private long currentTimerId;
 
     /** The node is idle after more than {@code idleTimeoutNanos} without activity. */
     public ActivityTimer(Scheduler scheduler, long idleTimeoutNanos, Runnable periodicWork) {
-        this.scheduler = scheduler;
+        this.roundTimer = new RestartableTimer(scheduler, this::runRound);
         this.activeRoundCount = Math.ceilDiv(idleTimeoutNanos, ACTIVE_INTERVAL_NANOS) + 1;
         this.periodicWork = periodicWork;
     }
@@ -31,7 +30,7 @@ public final class ActivityTimer {
 
     public void recordActivity() {
         if (isIdle()) {
-            scheduleRound(0);
+            roundTimer.start(0);
         }
         roundsSinceActivity = 0;
     }
@@ -42,17 +41,7 @@ public final class ActivityTimer {
 
     private void runRound() {
         roundsSinceActivity++;
-        scheduleRound(isIdle() ? IDLE_INTERVAL_NANOS : ACTIVE_INTERVAL_NANOS);
+        roundTimer.start(isIdle() ? IDLE_INTERVAL_NANOS : ACTIVE_INTERVAL_NANOS);
         periodicWork.run();
-    }
-
-    /** Replaces the pending timer. */
-    private void scheduleRound(long delayNanos) {
-        long timerId = ++currentTimerId;
-        scheduler.schedule(delayNanos, () -> {
-            if (timerId == currentTimerId) {
-                runRound();
-            }
-        });
     }
 }

@@ -32,7 +32,11 @@ class ArchitectureTest {
             .importPackages("io.arcstore");
 
     private static final JavaClasses SIMULATED_CLASSES = MAIN_CLASSES.that(resideInAnyPackage(
-            "io.arcstore.model..", "io.arcstore.raft..", "io.arcstore.routing..", "io.arcstore.node.."));
+            "io.arcstore.model..",
+            "io.arcstore.raft..",
+            "io.arcstore.protocol..",
+            "io.arcstore.routing..",
+            "io.arcstore.node.."));
 
     @Test
     void simulatedModulesPerformNoIo() {
