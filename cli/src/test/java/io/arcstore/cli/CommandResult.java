@@ -17,14 +17,18 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
 
     /** Runs {@code arcstore} with {@code environment} added to that of the test. */
     public static CommandResult run(Map<String, String> environment, List<String> arguments) {
+        return run(createBuilder(environment, arguments));
+    }
+
+    public static CommandResult run(ProcessBuilder builder) {
         try {
-            Process process = createBuilder(environment, arguments).start();
+            Process process = builder.start();
             process.getOutputStream().close();
             CompletableFuture<String> output = readAsync(process.getInputStream());
             CompletableFuture<String> errorOutput = readAsync(process.getErrorStream());
             if (!process.waitFor(TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
                 process.toHandle().destroyForcibly();
-                throw new AssertionError(arguments + " timed out: " + errorOutput.join());
+                throw new AssertionError(builder.command() + " timed out: " + errorOutput.join());
             }
             return new CommandResult(process.exitValue(), output.join(), errorOutput.join());
         } catch (IOException | InterruptedException failure) {

@@ -15,10 +15,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /** A local cluster of real processes, driven through the launcher. Starting takes seconds, so share one per test class. */
 public final class TestCluster implements AutoCloseable {
+    public static final Path LAUNCHER = Path.of(System.getProperty("arcstore.launcher"));
+
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
     private final Path directory;
@@ -67,10 +68,15 @@ public final class TestCluster implements AutoCloseable {
 
     /** Runs {@code arcstore} with the {@code --directory} of this cluster after {@code arguments}. */
     public CommandResult run(String... arguments) {
-        return CommandResult.run(
-                Map.of(),
-                Stream.concat(Stream.of(arguments), Stream.of("--directory=" + directory))
-                        .toList());
+        return CommandResult.run(createBuilder(LAUNCHER, arguments));
+    }
+
+    /** Returns a builder for {@code launcher}, with the {@code --directory} of this cluster after {@code arguments}. */
+    public ProcessBuilder createBuilder(Path launcher, String... arguments) {
+        ProcessBuilder builder = CommandResult.createBuilder(Map.of(), List.of(arguments));
+        builder.command().set(0, launcher.toString());
+        builder.command().add("--directory=" + directory);
+        return builder;
     }
 
     public ArcstoreClient connect() throws IOException {

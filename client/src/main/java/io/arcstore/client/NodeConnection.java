@@ -1,6 +1,8 @@
 package io.arcstore.client;
 
+import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
@@ -41,6 +43,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Runnable flushTask = this::flushRequests;
     private final Queue<RequestFrame> queuedRequests = new ArrayDeque<>();
     private @Nullable Channel channel;
+    private int version;
     private int silentTicks;
     private boolean isAwaitingInput;
     private boolean isAccepted;
@@ -118,11 +121,18 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (isAccepted) {
             ResponseFrame frame = Frames.RESPONSE.readWhole(body);
             router.onResponse(frame.callId(), frame.response());
-        } else if (Frames.HELLO_REPLY.readWhole(body) instanceof HelloReply.Refused refused) {
+        } else {
+            onHelloReply(Frames.HELLO_REPLY.readWhole(body));
+        }
+    }
+
+    private void onHelloReply(HelloReply reply) {
+        if (reply instanceof HelloReply.Refused refused) {
             closeSocket();
             Response refusal = Response.Refusal.of(refused.code(), refused.message());
             queuedRequests.forEach(frame -> router.onResponse(frame.callId(), refusal));
         } else {
+            version = ((HelloReply.Accepted) reply).version();
             isAccepted = true;
             scheduleFlush();
         }
@@ -180,7 +190,11 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
             // A buffer is passed on when half full, so that a small frame never makes it grow.
             while (output.writerIndex() < OUTPUT_BUFFER_BYTES / 2 && !queuedRequests.isEmpty()) {
                 RequestFrame frame = queuedRequests.remove();
-                if (router.confirmSending(frame.callId())) {
+                if (!FormatVersions.isSupported(frame.request(), version)) {
+                    Response refusal = Response.Refusal.of(
+                            ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(frame.request()));
+                    eventLoop.execute(() -> router.onResponse(frame.callId(), refusal));
+                } else if (router.confirmSending(frame.callId())) {
                     Frames.writeFrame(Frames.REQUEST, frame, output);
                     isAwaitingInput = true;
                 }

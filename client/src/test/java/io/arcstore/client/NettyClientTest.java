@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Release;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.HelloReply;
@@ -174,7 +175,7 @@ class NettyClientTest {
 
     private ScriptedSocket acceptConnection() throws IOException {
         ScriptedSocket node = new ScriptedSocket(listener.accept());
-        node.answerHello(new HelloReply.Accepted("n1"));
+        node.answerHello(new HelloReply.Accepted("n1", Release.CURRENT.formatVersion()));
         return node;
     }
 

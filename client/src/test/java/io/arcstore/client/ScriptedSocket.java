@@ -17,7 +17,7 @@ import java.net.Socket;
 /** The node's end of one connection, driven by a test with blocking calls. */
 record ScriptedSocket(Socket socket) implements AutoCloseable {
     Hello answerHello(HelloReply reply) throws IOException {
-        Hello hello = Frames.readHello(readBody());
+        Hello hello = Frames.readHello(readBody()).hello();
         writeFrame(Frames.HELLO_REPLY, reply);
         return hello;
     }

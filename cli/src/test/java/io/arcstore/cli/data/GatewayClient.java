@@ -25,7 +25,7 @@ public final class GatewayClient implements AutoCloseable {
         this(cluster.gateway(), cluster.token());
     }
 
-    GatewayClient(String url, String token) {
+    public GatewayClient(String url, String token) {
         this.url = url;
         this.token = token;
     }
@@ -52,7 +52,7 @@ public final class GatewayClient implements AutoCloseable {
         return response.body();
     }
 
-    JsonNode fetchJson(String method, String path, String body, String... headers) {
+    public JsonNode fetchJson(String method, String path, String body, String... headers) {
         return JsonMapper.shared().readTree(fetchText(method, path, body, headers));
     }
 

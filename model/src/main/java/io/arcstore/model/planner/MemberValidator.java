@@ -4,13 +4,11 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 
 /** Refuses member lists for which no placement exists, with an {@link ArcstoreException} that names the cause. */
 public final class MemberValidator {
@@ -41,29 +39,10 @@ public final class MemberValidator {
         if (factor != 1 && factor != 3 && factor != 5) {
             throw createError("replication factor is " + factor + "; expected 1, 3 or 5");
         }
-        validateNodeCount(factor, findRemaining(members, List.of()).size(), "the cluster has");
-    }
-
-    /**
-     * Checks that the cluster can do without {@code removedIds} and the members that are already leaving. A cluster
-     * that has a zone for each replica must keep that many zones.
-     *
-     * @param members the current members, and for a replacement the new member too
-     */
-    public static void validateRemoval(ClusterSettings settings, List<Member> members, Collection<String> removedIds) {
-        Set<String> unknownIds = new TreeSet<>(removedIds);
-        members.forEach(member -> unknownIds.remove(member.id()));
-        if (!unknownIds.isEmpty()) {
-            throw createError("unknown node " + String.join(", ", unknownIds));
-        }
-        int factor = settings.replicationFactor();
-        String subject = "removing " + String.join(", ", new TreeSet<>(removedIds)) + " would leave";
-        List<Member> remaining = findRemaining(members, removedIds);
-        validateNodeCount(factor, remaining.size(), subject);
-        long zoneCount = countZones(remaining);
-        if (zoneCount < factor && countZones(findRemaining(members, List.of())) >= factor) {
-            throw createError("too few zones: replication factor " + factor + " needs " + factor + ", but " + subject
-                    + " " + zoneCount);
+        long nodeCount = members.stream().filter(member -> !member.isLeaving()).count();
+        if (nodeCount < factor) {
+            throw createError("too few nodes: replication factor " + factor + " needs " + factor
+                    + ", but the cluster has " + nodeCount);
         }
     }
 
@@ -75,23 +54,6 @@ public final class MemberValidator {
             throw createError("weight of node " + member.id() + " is " + member.weight() + "; expected " + MIN_WEIGHT
                     + " to " + (long) MAX_WEIGHT);
         }
-    }
-
-    private static void validateNodeCount(int factor, int nodeCount, String subject) {
-        if (nodeCount < factor) {
-            throw createError("too few nodes: replication factor " + factor + " needs " + factor + ", but " + subject
-                    + " " + nodeCount);
-        }
-    }
-
-    private static List<Member> findRemaining(List<Member> members, Collection<String> removedIds) {
-        return members.stream()
-                .filter(member -> !member.isLeaving() && !removedIds.contains(member.id()))
-                .toList();
-    }
-
-    private static long countZones(List<Member> members) {
-        return members.stream().map(Member::zone).distinct().count();
     }
 
     private static ArcstoreException createError(String message) {

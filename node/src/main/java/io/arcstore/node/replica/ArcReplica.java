@@ -1,6 +1,7 @@
 package io.arcstore.node.replica;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Move;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
@@ -17,6 +18,7 @@ import io.arcstore.node.state.Outcome;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.Goal;
 import io.arcstore.raft.RaftLog;
@@ -150,6 +152,12 @@ public final class ArcReplica {
 
     /** Proposes a command, which {@link Replica#canPropose} must allow. {@code callback} runs exactly once. */
     public void propose(long rootHash, Command command, Consumer<Outcome> callback) {
+        if (!context.topology().isEnabled(command)) {
+            Outcome refusal =
+                    new Outcome.Refused(ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(command), false);
+            context.scheduler().defer(() -> callback.accept(refusal));
+            return;
+        }
         proposeEncoded(rootHash, Command.CODEC.encode(command), callback);
     }
 

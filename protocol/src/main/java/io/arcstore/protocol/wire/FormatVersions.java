@@ -59,6 +59,12 @@ public final class FormatVersions {
         return downgradeValue(value, version) == value;
     }
 
+    /** Returns the message with which to refuse a request or a command that is not supported yet. */
+    public static String describeUnsupported(Object value) {
+        return "this " + value.getClass().getSimpleName() + " needs a feature of release " + Release.CURRENT.version()
+                + "; upgrade every node, then run 'arcstore cluster finalize-upgrade'";
+    }
+
     /** Returns {@code value} with its newer fields at their defaults, or null if it still has a newer variant or constant. */
     @SuppressWarnings("unchecked")
     public static <T> @Nullable T downgradeValue(T value, int version) {

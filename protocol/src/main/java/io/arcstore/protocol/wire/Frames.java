@@ -1,12 +1,13 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.Release;
 import io.arcstore.protocol.PeerFrame;
 import io.netty.buffer.ByteBuf;
 
 /**
  * The connection protocol. A frame is a 4-byte big-endian length, then a body of that many bytes.
  *
- * <p>The side that connects sends a {@link Hello}, preceded in its body by {@link #MAGIC} and {@link #VERSION}, and may
+ * <p>The side that connects sends a {@link Hello}, preceded in its body by {@link #MAGIC} and its version, and may
  * send further frames without waiting. The node answers with a {@link HelloReply}. After that, a client sends
  * {@link RequestFrame}s and receives {@link ResponseFrame}s, and peers exchange {@link PeerFrame}s. A malformed or
  * oversized frame closes the connection.
@@ -15,10 +16,8 @@ public final class Frames {
     /** "ARCS" in ASCII. */
     public static final int MAGIC = 0x41524353;
 
-    public static final int VERSION = 3;
-
-    /** A client of this version gets only responses that it knows. A peer would get log entries that it cannot decode. */
-    private static final int MIN_CLIENT_VERSION = 1;
+    /** The oldest protocol version of a client. */
+    private static final int MIN_VERSION = 3;
 
     public static final int LENGTH_BYTES = Integer.BYTES;
 
@@ -49,23 +48,22 @@ public final class Frames {
     /** Appends the first frame of a connection to {@code output}. */
     public static void writeHello(Hello hello, ByteBuf output) {
         Primitives.writeWithLength(
-                output, () -> HELLO.write(hello, output.writeInt(MAGIC).writeShort(VERSION)));
+                output, () -> HELLO.write(hello, output.writeInt(MAGIC).writeShort(Release.CURRENT.formatVersion())));
     }
 
     /** Reads the body of the first frame of a connection. */
-    public static Hello readHello(ByteBuf body) {
+    public static VersionedHello readHello(ByteBuf body) {
         if (body.readableBytes() < Integer.BYTES + Short.BYTES || body.readInt() != MAGIC) {
             throw new MalformedMessageException("the first frame is not an Arcstore hello");
         }
         int version = body.readUnsignedShort();
-        if (version < MIN_CLIENT_VERSION || version > VERSION) {
-            throw new MalformedMessageException("protocol version is " + version + "; this node supports " + VERSION);
+        if (version < MIN_VERSION) {
+            throw new MalformedMessageException("protocol version is " + version + ", but release "
+                    + Release.CURRENT.version() + " needs " + MIN_VERSION + " or later; upgrade the client");
         }
-        Hello hello = HELLO.readWhole(body);
-        if (hello instanceof Hello.Peer && version != VERSION) {
-            throw new MalformedMessageException("protocol version is " + version + "; a peer of this node needs "
-                    + VERSION + ", so upgrade all nodes together");
-        }
-        return hello;
+        return new VersionedHello(version, HELLO.readWhole(body));
     }
+
+    /** A hello, and the newest protocol version that its sender knows. */
+    public record VersionedHello(int version, Hello hello) {}
 }

@@ -1,5 +1,6 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Tag;
 
 /** The first frame of a connection, from the side that opened it. {@code toString} omits the token. */
@@ -21,9 +22,21 @@ public sealed interface Hello {
      * @param address the {@code host:port} at which the sender listens
      * @param targetNodeId the node that the sender expects; any other node refuses
      * @param isBulk whether the connection carries only snapshot chunks, which must not delay other messages
+     * @param requiredVersion the protocol version below which the receiver refuses, before it reads any further frame
      */
     @Tag(58791)
-    record Peer(String token, String nodeId, String address, String targetNodeId, boolean isBulk) implements Hello {
+    record Peer(
+            String token,
+            String nodeId,
+            String address,
+            String targetNodeId,
+            boolean isBulk,
+            @OptionalField(1) int requiredVersion)
+            implements Hello {
+        public Peer(String token, String nodeId, String address, String targetNodeId, boolean isBulk) {
+            this(token, nodeId, address, targetNodeId, isBulk, 0);
+        }
+
         @Override
         public String toString() {
             return "Hello.Peer[" + nodeId + " at " + address + " to " + targetNodeId + "]";

@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -171,6 +172,13 @@ class CodecTest {
     }
 
     @Test
+    void longListKeepsItsElements() {
+        Codec<Boxes> codec = Codec.of(Boxes.class);
+        Boxes boxes = new Boxes(LongStream.range(0, 5000).boxed().toList(), null, List.of(), true);
+        assertThat(codec.decode(codec.encode(boxes))).isEqualTo(boxes);
+    }
+
+    @Test
     void elementLimitCoversAllLists() {
         Codec<Boxes> codec = Codec.of(Boxes.class);
         byte[] bytes = codec.encode(new Boxes(List.of(1L, 2L), null, List.of(0.5), true));
@@ -206,26 +214,17 @@ class CodecTest {
     }
 
     @Test
-    void helloOfAnotherVersionIsRefused() {
+    void helloIsReadFromVersion3On() {
+        for (int version : new int[] {3, 4, 99}) {
+            assertThat(readHello(version)).isEqualTo(new Frames.VersionedHello(version, new Hello.Client("secret")));
+        }
+        assertThatThrownBy(() -> readHello(2)).hasMessageContainingAll("protocol version is 2", "upgrade the client");
+    }
+
+    private static Frames.VersionedHello readHello(int version) {
         ByteBuf frame = Unpooled.buffer();
         Frames.writeHello(new Hello.Client("secret"), frame);
         assertThat(frame.readInt()).isEqualTo(frame.readableBytes());
-        assertThat(Frames.readHello(frame.duplicate())).isEqualTo(new Hello.Client("secret"));
-        frame.setShort(Frames.LENGTH_BYTES + Integer.BYTES, 99);
-        assertThatThrownBy(() -> Frames.readHello(frame)).hasMessageContaining("protocol version is 99");
-    }
-
-    @Test
-    void version1IsAcceptedFromClientsButNotFromPeers() {
-        assertThat(readVersion1Hello(new Hello.Client("secret"))).isEqualTo(new Hello.Client("secret"));
-        assertThatThrownBy(() -> readVersion1Hello(new Hello.Peer("secret", "n1", "127.0.0.1:7401", "n2", false)))
-                .hasMessageContaining("upgrade all nodes together");
-    }
-
-    private static Hello readVersion1Hello(Hello hello) {
-        ByteBuf frame = Unpooled.buffer();
-        Frames.writeHello(hello, frame);
-        return Frames.readHello(
-                frame.setShort(Frames.LENGTH_BYTES + Integer.BYTES, 1).skipBytes(Frames.LENGTH_BYTES));
+        return Frames.readHello(frame.setShort(Frames.LENGTH_BYTES + Integer.BYTES, version));
     }
 }

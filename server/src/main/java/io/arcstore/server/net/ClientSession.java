@@ -40,6 +40,7 @@ final class ClientSession implements Session, ReplyChannel {
     private final Connection connection;
     private final Shared shared;
     private final ClientAuthorizer authorizer;
+    private final ConnectionVersion version;
     private final RequestBudget.Account account;
     private final RequestScheduler.ConnectionQueue queue;
     private @Nullable Reservation largeFrameReservation;
@@ -54,7 +55,8 @@ final class ClientSession implements Session, ReplyChannel {
             ProcessMetrics metrics,
             RequestHandler requestHandler) {}
 
-    ClientSession(Connection connection, Shared shared, ClientAuthorizer authorizer) {
+    ClientSession(Connection connection, Shared shared, ClientAuthorizer authorizer, ConnectionVersion version) {
+        this.version = version;
         this.authorizer = authorizer;
         this.connection = connection;
         this.shared = shared;
@@ -101,6 +103,7 @@ final class ClientSession implements Session, ReplyChannel {
     private void handleRequest(long callId, Request request, Reservation reservation) {
         try {
             authorizer.checkRequest(request);
+            version.checkRequest(request);
         } catch (ArcstoreException refusal) {
             shared.refusalListener().accept(request);
             reservation.release();
@@ -179,7 +182,8 @@ final class ClientSession implements Session, ReplyChannel {
         if (response instanceof Response.Refusal refusal) {
             shared.metrics().countError(refusal.code().name());
         }
-        connection.send(output -> Frames.writeFrame(Frames.RESPONSE, new ResponseFrame(callId, response), output));
+        ResponseFrame frame = new ResponseFrame(callId, version.downgradeResponse(response));
+        connection.send(output -> Frames.writeFrame(Frames.RESPONSE, frame, output));
         connection.flushIfLarge();
     }
 

@@ -143,8 +143,10 @@ public final class NodeNetwork {
         @Override
         public void onFrame(ByteBuf body) {
             try {
-                acceptHello(Frames.readHello(body));
-                sendReply(new HelloReply.Accepted(self.id()));
+                Frames.VersionedHello offer = Frames.readHello(body);
+                ConnectionVersion version = ConnectionVersion.negotiate(offer, getNode());
+                acceptHello(offer.hello(), version);
+                sendReply(version.createReply(self.id()));
             } catch (MalformedMessageException failure) {
                 refuseHello(ErrorCode.INVALID_REQUEST, String.valueOf(failure.getMessage()));
             } catch (ArcstoreException refusal) {
@@ -152,7 +154,7 @@ public final class NodeNetwork {
             }
         }
 
-        private void acceptHello(Hello hello) {
+        private void acceptHello(Hello hello, ConnectionVersion version) {
             if (credentials.tls() != null && channel.pipeline().get(SslHandler.class) == null) {
                 throw new ArcstoreException(
                         ErrorCode.UNAUTHENTICATED,
@@ -163,7 +165,8 @@ public final class NodeNetwork {
                     ClientAuthorizer authorizer =
                             new ClientAuthorizer(client.token(), credentials.rootToken(), getNode()::getTopology);
                     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_CLIENT_SOCKET_UNSENT_BYTES);
-                    connection.establish(new ClientSession(connection, clients, authorizer), clients.outputBudget());
+                    connection.establish(
+                            new ClientSession(connection, clients, authorizer, version), clients.outputBudget());
                 }
                 case Hello.Peer peer -> {
                     credentials.authenticatePeer(peer.token(), channel);

@@ -119,8 +119,9 @@ final class PeerTransport implements Transport {
             return null;
         }
         Connection connection = new Connection(connections, outputBudget, session);
-        connection.send(output ->
-                Frames.writeHello(new Hello.Peer(credentials.rootToken(), nodeId, ownAddress, peerId, isBulk), output));
+        int requiredVersion = ConnectionVersion.getClusterVersion(node.get()).required();
+        connection.send(output -> Frames.writeHello(
+                new Hello.Peer(credentials.rootToken(), nodeId, ownAddress, peerId, isBulk, requiredVersion), output));
         // Resolving a host name blocks.
         var _ = CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(address), Thread::startVirtualThread)
                 .whenCompleteAsync(

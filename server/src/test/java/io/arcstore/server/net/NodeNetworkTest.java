@@ -13,8 +13,10 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
+import io.arcstore.model.Release;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -134,13 +136,52 @@ class NodeNetworkTest {
     }
 
     @Test
-    void anotherProtocolVersionIsRefusedWithBothVersions() throws IOException {
+    void obsoleteProtocolVersionIsRefusedWithBothVersions() throws IOException {
         Socket socket = openSocket();
-        sendBytes(socket, output -> output.writeInt(6).writeInt(Frames.MAGIC).writeShort(999));
+        sendBytes(socket, output -> output.writeInt(6).writeInt(Frames.MAGIC).writeShort(2));
 
         assertThat(readFrame(socket, Frames.HELLO_REPLY))
                 .isEqualTo(new HelloReply.Refused(
-                        ErrorCode.INVALID_REQUEST, "protocol version is 999; this node supports " + Frames.VERSION));
+                        ErrorCode.INVALID_REQUEST,
+                        "protocol version is 2, but release " + Release.CURRENT.version()
+                                + " needs 3 or later; upgrade the client"));
+    }
+
+    @Test
+    void connectionUsesTheNewestVersionOfBothSidesUnlessANodeRequiresMore() throws IOException {
+        int current = Release.CURRENT.formatVersion();
+
+        assertThat(exchangeHellos(openSocket(), current + 1, new Hello.Client(TOKEN)))
+                .isEqualTo(new HelloReply.Accepted("n1", current));
+        assertThat(exchangeHellos(openSocket(), current + 1, createPeerHello(current)))
+                .isEqualTo(new HelloReply.Accepted("n1", current));
+        assertThat(exchangeHellos(openSocket(), current + 1, createPeerHello(current + 1)))
+                .asString()
+                .contains("Refused", "need " + (current + 1));
+        assertThat(exchangeHellos(openSocket(), 3, createPeerHello(0)))
+                .asString()
+                .contains("Refused", "protocol version is 3");
+    }
+
+    @Test
+    void version3GetsNoOptionalFieldsAndCannotJoin() throws IOException {
+        initializeCluster();
+        Socket socket = openSocket();
+        Member added = new Member("n2", TestNode.findFreeAddress(), "z1", "m2", 1, false);
+
+        assertThat(exchangeHellos(socket, 3, new Hello.Client(TOKEN))).isEqualTo(new HelloReply.Accepted("n1", 0));
+        assertThat(callNode(socket, new Request.GetTopology(0))
+                        .requireType(Response.TopologyResult.class)
+                        .delta()
+                        .cluster()
+                        .version())
+                .isNull();
+        assertThat(callNode(
+                        socket,
+                        new ControllerRequest.ChangeMembers(
+                                new ControllerRequest.AddNodes(null, List.of(added)), false)))
+                .asString()
+                .contains("INVALID_REQUEST", "use the newer release");
     }
 
     @Test
@@ -267,9 +308,26 @@ class NodeNetworkTest {
 
     private Socket openSession() throws IOException {
         Socket socket = openSocket();
-        sendBytes(socket, output -> Frames.writeHello(new Hello.Client(TOKEN), output));
-        assertThat(readFrame(socket, Frames.HELLO_REPLY)).isInstanceOf(HelloReply.Accepted.class);
+        assertThat(exchangeHellos(socket, Release.CURRENT.formatVersion(), new Hello.Client(TOKEN)))
+                .isInstanceOf(HelloReply.Accepted.class);
         return socket;
+    }
+
+    private Hello createPeerHello(int requiredVersion) {
+        return new Hello.Peer(TOKEN, "n2", address, "n1", false, requiredVersion);
+    }
+
+    private static HelloReply exchangeHellos(Socket socket, int version, Hello hello) throws IOException {
+        sendBytes(socket, output -> {
+            Frames.writeHello(hello, output);
+            output.setShort(Frames.LENGTH_BYTES + Integer.BYTES, version);
+        });
+        return readFrame(socket, Frames.HELLO_REPLY);
+    }
+
+    private static Response callNode(Socket socket, Request request) throws IOException {
+        sendBytes(socket, output -> Frames.writeFrame(Frames.REQUEST, new RequestFrame(1, request), output));
+        return readFrame(socket, Frames.RESPONSE).response();
     }
 
     private void closeSockets() throws IOException {

@@ -1,0 +1,73 @@
+package io.arcstore.server.net;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ClusterVersion;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Release;
+import io.arcstore.model.Topology;
+import io.arcstore.node.NodeEndpoint;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.FormatVersions;
+import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.Hello;
+import io.arcstore.protocol.wire.HelloReply;
+import java.util.Objects;
+
+/** The protocol version of an accepted connection, which is the newest that both sides know. */
+record ConnectionVersion(int version, NodeEndpoint node) {
+    /** Throws INVALID_REQUEST if either side is a node that needs a newer version. */
+    static ConnectionVersion negotiate(Frames.VersionedHello offer, NodeEndpoint node) {
+        int version = Math.min(offer.version(), Release.CURRENT.formatVersion());
+        if (offer.hello() instanceof Hello.Peer peer) {
+            requireNodeVersion(
+                    version,
+                    Math.max(peer.requiredVersion(), getClusterVersion(node).required()));
+        }
+        return new ConnectionVersion(version, node);
+    }
+
+    static ClusterVersion getClusterVersion(NodeEndpoint node) {
+        Topology topology = node.getTopology();
+        return topology == null ? ClusterVersion.INITIAL : topology.getCluster().getVersion();
+    }
+
+    HelloReply createReply(String nodeId) {
+        return Objects.requireNonNull(FormatVersions.downgradeValue(new HelloReply.Accepted(nodeId, version), version));
+    }
+
+    /** Throws INVALID_REQUEST if {@code request} uses what the cluster has not enabled, or would add a node that is too old. */
+    void checkRequest(Request request) {
+        ClusterVersion cluster = getClusterVersion(node);
+        if (node.getTopology() != null && !FormatVersions.isSupported(request, cluster.enabled())) {
+            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(request));
+        }
+        if (request instanceof ControllerRequest.ChangeMembers change
+                && change.change() instanceof ControllerRequest.AddNodes) {
+            requireNodeVersion(version, cluster.required());
+        }
+    }
+
+    /** Returns what the client can decode. A refusal with a code that it does not know becomes UNAVAILABLE. */
+    Response downgradeResponse(Response response) {
+        Response downgraded = FormatVersions.downgradeValue(response, version);
+        if (downgraded != null) {
+            return downgraded;
+        }
+        return response instanceof Response.Refusal refusal && refusal.code() != ErrorCode.OUTCOME_UNKNOWN
+                ? Response.Refusal.of(ErrorCode.UNAVAILABLE, refusal.message())
+                : Response.Refusal.of(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the response needs a client of release " + Release.CURRENT.version());
+    }
+
+    private static void requireNodeVersion(int version, int requiredVersion) {
+        if (version < requiredVersion) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "protocol version is " + version + ", but the nodes of this cluster need " + requiredVersion
+                            + "; use the newer release");
+        }
+    }
+}
