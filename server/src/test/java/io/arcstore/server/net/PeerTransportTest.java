@@ -68,7 +68,7 @@ class PeerTransportTest {
             NodeEndpoint node = (NodeEndpoint) Proxy.newProxyInstance(
                     getClass().getClassLoader(),
                     new Class<?>[] {NodeEndpoint.class},
-                    (_, method, _) -> events.add(method.getName()));
+                    (_, method, _) -> method.getName().equals("getTopology") ? null : events.add(method.getName()));
             loop.execute(() -> network.attachNode(node));
             transport = (PeerTransport) network.getTransport();
             port = network.listen(address).getPort();
