@@ -1,6 +1,7 @@
 package io.arcstore.cli;
 
 import io.arcstore.bench.BenchCommand;
+import io.arcstore.cli.admin.CertificatesCommand;
 import io.arcstore.cli.admin.DrainCommand;
 import io.arcstore.cli.admin.ResumeCommand;
 import io.arcstore.cli.admin.SplitCommand;
@@ -19,7 +20,6 @@ import io.arcstore.cli.data.ReadCommand;
 import io.arcstore.cli.data.RestoreCommand;
 import io.arcstore.cli.data.StatusCommand;
 import io.arcstore.cli.gateway.GatewayCommand;
-import io.arcstore.cli.security.CertificatesCommand;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;

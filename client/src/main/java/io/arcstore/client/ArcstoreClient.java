@@ -1,5 +1,6 @@
 package io.arcstore.client;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
@@ -69,6 +70,12 @@ public interface ArcstoreClient extends AutoCloseable {
 
     /** Fetches the topology of any node. It can be behind the controller's. */
     CompletableFuture<Topology> fetchTopologyAsync();
+
+    /**
+     * For gateways: asks any node whose topology has at least {@code minEpoch} for the permissions of {@code token}. It fails
+     * with UNAUTHENTICATED if that token is not valid.
+     */
+    CompletableFuture<AccessToken> resolveTokenAsync(String token, long minEpoch);
 
     /**
      * Sends {@code request} once to {@code node}: a member id, or {@code host:port}. A {@link Response.Refusal} is a

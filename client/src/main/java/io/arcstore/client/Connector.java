@@ -19,7 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the sockets of one client. Host names are resolved on separate threads, because that call blocks. */
+/** Opens the sockets of one client. Separate threads resolve host names and read the CA file, because both block. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Connector implements AutoCloseable {
     private static final int RESOLVER_THREAD_COUNT = 4;
@@ -30,13 +30,17 @@ final class Connector implements AutoCloseable {
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
     private final Hello hello;
-    private final @Nullable SslContext tls;
+    private final @Nullable ClientTls tls;
     private final ExecutorService resolver =
             Executors.newFixedThreadPool(RESOLVER_THREAD_COUNT, new DefaultThreadFactory("arcstore-resolver", true));
 
+    /** {@code remote} keeps the host name that it was resolved from. */
+    private record Target(
+            InetSocketAddress remote, @Nullable SslContext context) {}
+
     Connector(ClientOptions options) {
         this.hello = new Hello.Client(options.token());
-        this.tls = options.caFile() == null ? null : ClientTls.createContext(options.caFile());
+        this.tls = options.caFile() == null ? null : new ClientTls(options.caFile());
     }
 
     Hello getHello() {
@@ -45,8 +49,10 @@ final class Connector implements AutoCloseable {
 
     /** Attaches {@code connection} to a new socket, or closes it. Neither happens before this method returns. */
     void openSocket(String address, EventLoop eventLoop, NodeConnection connection) {
-        CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(address), resolver)
-                .thenAcceptAsync(remote -> connectSocket(remote, eventLoop, connection), eventLoop)
+        CompletableFuture.supplyAsync(
+                        () -> new Target(Addresses.resolveAddress(address), tls == null ? null : tls.loadContext()),
+                        resolver)
+                .thenAcceptAsync(target -> connectSocket(target, eventLoop, connection), eventLoop)
                 .exceptionallyAsync(
                         failure -> {
                             connection.closeAfterFailure(failure);
@@ -60,10 +66,11 @@ final class Connector implements AutoCloseable {
         resolver.shutdownNow();
     }
 
-    /** Adds every handler of a socket to {@code remote}, which keeps the host name that it was resolved from. */
-    private void buildPipeline(SocketChannel channel, InetSocketAddress remote, NodeConnection connection) {
-        if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc(), remote.getHostString(), remote.getPort()));
+    private static void buildPipeline(SocketChannel channel, Target target, NodeConnection connection) {
+        InetSocketAddress remote = target.remote();
+        if (target.context() != null) {
+            channel.pipeline()
+                    .addLast(target.context().newHandler(channel.alloc(), remote.getHostString(), remote.getPort()));
         }
         int lengthBytes = Frames.LENGTH_BYTES;
         channel.pipeline()
@@ -72,8 +79,8 @@ final class Connector implements AutoCloseable {
                 .addLast(connection);
     }
 
-    private void connectSocket(InetSocketAddress remote, EventLoop eventLoop, NodeConnection connection) {
-        if (tls == null && !remote.getAddress().isLoopbackAddress()) {
+    private void connectSocket(Target target, EventLoop eventLoop, NodeConnection connection) {
+        if (tls == null && !target.remote().getAddress().isLoopbackAddress()) {
             connection.close("TLS is required off loopback, but no CA file is set (--ca-file)");
             return;
         }
@@ -89,10 +96,10 @@ final class Connector implements AutoCloseable {
                 .handler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        buildPipeline(channel, remote, connection);
+                        buildPipeline(channel, target, connection);
                     }
                 })
-                .connect(remote)
+                .connect(target.remote())
                 .addListener(result -> {
                     if (!result.isSuccess()) {
                         connection.closeAfterFailure(result.cause());

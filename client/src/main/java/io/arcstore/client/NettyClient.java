@@ -1,6 +1,8 @@
 package io.arcstore.client;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Topology;
@@ -87,7 +89,19 @@ final class NettyClient implements ArcstoreClient {
     @Override
     public CompletableFuture<Location> locateAsync(String coordinate) {
         Objects.requireNonNull(coordinate, "coordinate");
-        return submitQuery(router -> new LocationQuery(router, options.statusTimeout(), coordinate).findLocation());
+        // Outside the prefixes of the token, the redacted arcs would give a wrong answer.
+        return CompletableFuture.completedFuture(coordinate)
+                .thenApply(Coordinate::parse)
+                .thenCompose(parsed ->
+                        resolveTokenAsync(options.token(), 1).thenAccept(token -> token.requireSubtree(parsed)))
+                .thenCompose(permitted -> submitQuery(
+                        router -> new LocationQuery(router, options.statusTimeout(), coordinate).findLocation()));
+    }
+
+    @Override
+    public CompletableFuture<AccessToken> resolveTokenAsync(String token, long minEpoch) {
+        return submitCall((router, call) ->
+                router.resolveToken(token, minEpoch, readTimeoutNanos, call::setResult, call::setFailure));
     }
 
     @Override

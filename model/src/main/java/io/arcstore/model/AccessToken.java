@@ -1,8 +1,6 @@
 package io.arcstore.model;
 
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * What a cluster knows about a token. It is part of the topology, and holds no secret.
@@ -28,30 +26,23 @@ public record AccessToken(String name, String digest, Role role, List<Coordinate
     /** Throws FORBIDDEN unless the token has at least {@code requiredRole} and no prefixes. */
     public void requireClusterWide(Role requiredRole) {
         requireRole(requiredRole);
-        requirePrefix(prefix -> false);
+        if (!prefixes.isEmpty()) {
+            throw createPrefixRefusal();
+        }
     }
 
     /** Throws FORBIDDEN unless the token may access the subtree of {@code coordinate}. */
     public void requireSubtree(Coordinate coordinate) {
-        requirePrefix(prefix -> coordinate.getPrefix(prefix.segments().size()).equals(prefix));
-    }
-
-    /** Throws FORBIDDEN unless {@code interval} lies in one subtree that the token may access. */
-    public void requireInterval(Interval interval) {
-        requirePrefix(prefix -> {
-            // The descendants of a prefix above the root share its encoded segments, but not its hash.
-            byte[] bytes = PositionCodec.encode(prefix, RootDepths.DEFAULT).bytes();
-            Position subtree = new Position(ByteBuffer.wrap(bytes)
-                    .putLong(interval.start().getRootHash())
-                    .array());
-            return interval.start().startsWith(subtree) && interval.end().startsWith(subtree);
-        });
-    }
-
-    private void requirePrefix(Predicate<Coordinate> enclosesRequest) {
-        if (!prefixes.isEmpty() && prefixes.stream().noneMatch(enclosesRequest)) {
-            throw new ArcstoreException(
-                    ErrorCode.FORBIDDEN, "token '" + name + "' is limited to the prefixes " + prefixes);
+        if (!prefixes.isEmpty()
+                && prefixes.stream()
+                        .noneMatch(prefix ->
+                                coordinate.getPrefix(prefix.segments().size()).equals(prefix))) {
+            throw createPrefixRefusal();
         }
+    }
+
+    public ArcstoreException createPrefixRefusal() {
+        return new ArcstoreException(
+                ErrorCode.FORBIDDEN, "token '" + name + "' is limited to the prefixes " + prefixes);
     }
 }

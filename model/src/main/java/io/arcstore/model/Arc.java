@@ -44,6 +44,16 @@ public record Arc(
         return new Arc(id, revision + 1, firstIndex, extent, newOwners, fence, epoch, splitEpoch);
     }
 
+    /** Returns the same revision with {@code visibleExtent}, for a client that may not see the true one. */
+    public Arc withExtent(Extent visibleExtent) {
+        return new Arc(id, revision, firstIndex, visibleExtent, owners, fence, moveEpoch, splitEpoch);
+    }
+
+    /** Returns whether this descriptor was redacted to an empty extent. */
+    public boolean isHidden() {
+        return extent.interval().isEmpty();
+    }
+
     /** Returns one of the arcs that a split of this arc yields: this arc itself, narrowed, if {@code pieceId} is its id. */
     public Arc createPiece(long pieceId, Extent pieceExtent, long splitIndex, long epoch) {
         return new Arc(

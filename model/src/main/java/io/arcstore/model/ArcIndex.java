@@ -5,6 +5,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable index from positions to arcs. The extents of the arcs must be disjoint. */
@@ -19,8 +22,11 @@ public final class ArcIndex {
     }
 
     private ArcIndex(List<Lane> previousLanes, Collection<Arc> arcs) {
-        previousLanes.forEach(lane -> lanes.add(new Lane(new ArrayList<>(lane.starts), new ArrayList<>(lane.arcs))));
-        for (Arc arc : arcs.stream().sorted(BY_START).toList()) {
+        Set<Long> hiddenIds =
+                arcs.stream().filter(Arc::isHidden).map(Arc::id).collect(Collectors.toCollection(TreeSet::new));
+        previousLanes.forEach(lane -> lanes.add(lane.copyWithout(hiddenIds)));
+        for (Arc arc :
+                arcs.stream().filter(arc -> !arc.isHidden()).sorted(BY_START).toList()) {
             while (lanes.size() <= arc.extent().getLane()) {
                 lanes.add(new Lane(new ArrayList<>(), new ArrayList<>()));
             }
@@ -28,8 +34,8 @@ public final class ArcIndex {
         }
     }
 
-    /** Returns a copy with new or newer {@code arcs}. An arc keeps its lane and its start position in a split. */
-    ArcIndex withArcs(Collection<Arc> arcs) {
+    /** Returns a copy with new or newer {@code arcs}. An arc keeps its lane and its start position in a split, or becomes hidden. */
+    public ArcIndex withArcs(Collection<Arc> arcs) {
         return new ArcIndex(lanes, arcs);
     }
 
@@ -67,6 +73,20 @@ public final class ArcIndex {
         int findFloorIndex(Position position) {
             int index = Collections.binarySearch(starts, position);
             return index >= 0 ? index : -index - 2;
+        }
+
+        Lane copyWithout(Set<Long> arcIds) {
+            if (arcIds.isEmpty()) {
+                return new Lane(new ArrayList<>(starts), new ArrayList<>(arcs));
+            }
+            Lane copy = new Lane(new ArrayList<>(), new ArrayList<>());
+            for (int index = 0; index < arcs.size(); index++) {
+                if (!arcIds.contains(arcs.get(index).id())) {
+                    copy.starts.add(starts.get(index));
+                    copy.arcs.add(arcs.get(index));
+                }
+            }
+            return copy;
         }
 
         void putArc(Arc arc) {

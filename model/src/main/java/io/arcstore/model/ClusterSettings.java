@@ -59,6 +59,17 @@ public record ClusterSettings(
                 false);
     }
 
+    ClusterSettings withRootDepths(RootDepths depths) {
+        return new ClusterSettings(
+                replicationFactor,
+                depths,
+                migrationBytesPerSecond,
+                maxArcBytes,
+                rebuildDelayMillis,
+                replicasPerNode,
+                isReplicationFactorExplicit);
+    }
+
     public ClusterSettings withReplicationFactor(int factor) {
         return new ClusterSettings(
                 factor,

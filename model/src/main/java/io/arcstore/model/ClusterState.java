@@ -48,8 +48,16 @@ public record ClusterState(
         return !drainedNodeIds.isEmpty();
     }
 
-    public ClusterState withoutTokens() {
+    /** Returns this state without its tokens, and with only {@code visibleDepths}. */
+    public ClusterState redactForClient(RootDepths visibleDepths) {
         return new ClusterState(
-                updatedEpoch, settings, members, removedNodeIds, drainedNodeIds, isRebalancing, List.of(), version);
+                updatedEpoch,
+                settings.withRootDepths(visibleDepths),
+                members,
+                removedNodeIds,
+                drainedNodeIds,
+                isRebalancing,
+                List.of(),
+                version);
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenText {
     private static final Pattern FORMAT = Pattern.compile("arc_([0-9]{1,18})_[0-9a-f]{64}");
+    private static final Pattern SECRET_FORMAT = Pattern.compile("[0-9a-f]{64}");
 
     private TokenText() {}
 
@@ -23,7 +24,11 @@ public final class TokenText {
 
     /** Returns the SHA-256 of a secret, or of the secret in a token. A random 256-bit secret needs no salt. */
     public static String computeDigest(String text) {
-        String secret = text.substring(text.lastIndexOf('_') + 1);
+        return computeSha256(text.substring(text.lastIndexOf('_') + 1));
+    }
+
+    /** Returns the SHA-256 of {@code secret} in hexadecimal. */
+    public static String computeSha256(String secret) {
         try {
             return HexFormat.of()
                     .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
@@ -38,6 +43,11 @@ public final class TokenText {
                 presented.getBytes(StandardCharsets.UTF_8), expected.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** Returns whether {@code text} has the form of a generated root token: a secret without an epoch. */
+    public static boolean isGeneratedRootToken(String text) {
+        return SECRET_FORMAT.matcher(text).matches();
+    }
+
     /** Returns the epoch in {@code text}, or throws UNAUTHENTICATED. */
     public static long parseEpoch(String text) {
         Matcher matcher = FORMAT.matcher(text);
@@ -49,21 +59,25 @@ public final class TokenText {
 
     /** Returns the token of {@code text}. Throws UNAUTHENTICATED, or UNAVAILABLE if {@code topology} is too old to tell. */
     public static AccessToken resolveToken(String text, @Nullable Topology topology) {
-        long epoch = parseEpoch(text);
-        if (topology == null || topology.getEpoch() < epoch) {
-            throw new ArcstoreException(
-                    ErrorCode.UNAVAILABLE,
-                    "the token names epoch " + epoch
-                            + ", which this process has not seen; it is new, or belongs to another cluster");
-        }
         String digest = computeDigest(text);
-        return topology.getCluster().tokens().stream()
+        return requireEpoch(parseEpoch(text), topology).getCluster().tokens().stream()
                 .filter(token -> token.digest().equals(digest) && !token.isRevoked())
                 .findFirst()
                 .orElseThrow(TokenText::createRefusal);
     }
 
-    private static ArcstoreException createRefusal() {
+    /** Returns {@code topology}, or throws UNAVAILABLE if it is older than {@code tokenEpoch}. */
+    public static Topology requireEpoch(long tokenEpoch, @Nullable Topology topology) {
+        if (topology == null || topology.getEpoch() < tokenEpoch) {
+            throw new ArcstoreException(
+                    ErrorCode.UNAVAILABLE,
+                    "the token names epoch " + tokenEpoch
+                            + ", which this process has not seen; it is new, or belongs to another cluster");
+        }
+        return topology;
+    }
+
+    public static ArcstoreException createRefusal() {
         return new ArcstoreException(
                 ErrorCode.UNAUTHENTICATED, "the token is not valid for this cluster, or was revoked");
     }

@@ -40,6 +40,7 @@ import io.arcstore.node.wal.Checkpointer;
 import io.arcstore.node.write.WriteService;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.EncodedReport;
 import io.arcstore.protocol.NodeHealth;
 import io.arcstore.protocol.PeerFrame;
@@ -179,9 +180,9 @@ public final class Node implements NodeEndpoint {
         }
         switch (request) {
             case Request.GetNodeStatus ignored -> responder.accept(statusCollector.collectStatus());
-            case Request.DescribeNode ignored ->
-                responder.accept(
-                        Response.Refusal.of(ErrorCode.INVALID_REQUEST, "only the host of a node can describe it"));
+            case Request.DescribeNode _, CredentialRequest _ ->
+                responder.accept(Response.Refusal.of(
+                        ErrorCode.INVALID_REQUEST, "only the process of a node answers this request"));
             case Request.Initialize initialize -> bootstrap.initialize(initialize.topology(), responder);
             case Request any
             when !isRunning ->

@@ -21,6 +21,7 @@ public sealed interface Request
                 Request.RelayReports,
                 SurveyRequest,
                 ControllerRequest,
+                CredentialRequest,
                 RepairRequest,
                 ScrubRequest,
                 Request.DescribeNode,

@@ -23,6 +23,7 @@ public sealed interface Response
                 Response.Done,
                 SurveyResponse,
                 ControllerResponse,
+                CredentialResponse,
                 RepairResponse,
                 Response.NodeDescription,
                 Response.PieceResult,

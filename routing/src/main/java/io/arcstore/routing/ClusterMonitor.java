@@ -1,7 +1,10 @@
 package io.arcstore.routing;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.CredentialRequest;
+import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import java.util.Collections;
@@ -37,6 +40,28 @@ final class ClusterMonitor {
 
     void fetchTopology(long timeoutNanos, Consumer<Topology> onSuccess, Consumer<ArcstoreException> onFailure) {
         dispatcher.start(new TopologyCall(dispatcher, table, orderPeers(true), timeoutNanos, onSuccess, onFailure));
+    }
+
+    void resolveToken(
+            CredentialRequest.ResolveToken request,
+            long timeoutNanos,
+            Consumer<AccessToken> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        dispatcher.start(
+                new AnyNodeCall(dispatcher, "the permissions of the token", orderPeers(true), timeoutNanos, onFailure) {
+                    @Override
+                    Request createRequest() {
+                        return request;
+                    }
+
+                    @Override
+                    void onResult(Peer peer, Response response) {
+                        if (response instanceof CredentialResponse.Permissions permissions) {
+                            dispatcher.finish(this);
+                            onSuccess.accept(permissions.token());
+                        }
+                    }
+                });
     }
 
     /** Starts a refresh unless one is running or has just ended. {@code source} is known to have a newer epoch. */

@@ -1,5 +1,6 @@
 package io.arcstore.routing;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
@@ -9,6 +10,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
@@ -117,6 +119,17 @@ public final class Router {
     /** Asks any node for its topology, and yields the newer of that and the known one. */
     public void fetchTopology(long timeoutNanos, Consumer<Topology> onSuccess, Consumer<ArcstoreException> onFailure) {
         context.monitor().fetchTopology(timeoutNanos, onSuccess, onFailure);
+    }
+
+    /** Asks any node whose topology has at least {@code minEpoch} for the permissions of {@code token}. */
+    public void resolveToken(
+            String token,
+            long minEpoch,
+            long timeoutNanos,
+            Consumer<AccessToken> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        context.monitor()
+                .resolveToken(new CredentialRequest.ResolveToken(token, minEpoch), timeoutNanos, onSuccess, onFailure);
     }
 
     /** Reads one snapshot of {@code subrings} or, if there are none, the first page of the whole subtree. */

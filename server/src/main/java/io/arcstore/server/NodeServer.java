@@ -1,11 +1,13 @@
 package io.arcstore.server;
 
+import io.arcstore.client.options.PrivateFiles;
 import io.arcstore.model.Topology;
 import io.arcstore.node.MemoryBudget;
 import io.arcstore.node.Node;
 import io.arcstore.node.NodeOptions;
 import io.arcstore.node.NodePorts;
 import io.arcstore.node.port.ReplyChannel;
+import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.server.net.NodeConfiguration;
@@ -41,6 +43,7 @@ final class NodeServer implements AutoCloseable {
 
     /** Recovers from {@code directory} and starts listening. A failure of the node is a {@link CompletionException}. */
     void start(DataDirectory directory) throws IOException {
+        PrivateFiles.restrictTree(directory.getPath());
         DataDirectory.Stores stores = directory.openStores(
                 MemoryBudget.ofHeap(configuration.heapBytes()).storeBytes(), loop, loop::reportFailure);
         NodePorts ports = new NodePorts(
@@ -105,6 +108,9 @@ final class NodeServer implements AutoCloseable {
     private void handleRequest(Request request, ReplyChannel channel, Consumer<Response> responder) {
         if (request instanceof Request.GetNodeStatus) {
             getNode().onRequest(request, response -> responder.accept(ProcessCounters.appendTo(response)));
+        } else if (request instanceof CredentialRequest query) {
+            responder.accept(
+                    configuration.credentials().answerRequest(query, getNode().getTopology()));
         } else if (request instanceof Request.DescribeNode) {
             joiner.suspendJoining();
             Topology topology = getNode().getTopology();

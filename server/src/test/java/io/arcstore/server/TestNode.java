@@ -38,7 +38,7 @@ public final class TestNode {
                 Addresses.resolveAddress(address),
                 dataDirectory,
                 seeds,
-                new NodeCredentials(TOKEN, null),
+                new NodeCredentials(List.of(TOKEN), null),
                 256 << 20));
         termination = new FutureTask<>(() -> {
             runner.runNode();

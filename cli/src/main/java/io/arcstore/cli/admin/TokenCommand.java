@@ -79,7 +79,7 @@ public final class TokenCommand {
                     name,
                     TokenText.computeDigest(secret),
                     role,
-                    prefixes.stream().map(Coordinate::parse).toList(),
+                    prefixes.stream().map(Coordinate::parseStrictly).toList(),
                     false);
             long epoch = ControllerCalls.call(
                             client, new ControllerRequest.CreateToken(token), ControllerResponse.Committed.class)

@@ -1,12 +1,15 @@
 package io.arcstore.cli.cluster;
 
+import io.arcstore.cli.security.CertificateAuthority;
 import io.arcstore.client.options.ClusterFile;
+import io.arcstore.client.options.PrivateFiles;
+import io.arcstore.client.options.TokenOptions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 
 /** The files of a local cluster. Every path derives from the directory, so a stopped cluster can be moved or copied. */
 final class ClusterDirectory {
@@ -35,6 +38,11 @@ final class ClusterDirectory {
         return path.resolve(ClusterFile.CERTIFICATES_DIRECTORY);
     }
 
+    /** Returns the TLS directory that all nodes share. It exists if they use TLS. */
+    Path getTlsDirectory() {
+        return getCertificatesDirectory().resolve("nodes", HOST);
+    }
+
     Path getLogFile(String processName) {
         return path.resolve("logs").resolve(processName + ".log");
     }
@@ -54,15 +62,29 @@ final class ClusterDirectory {
     }
 
     void createFile(ClusterFile file) throws IOException {
-        var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
-        Files.createDirectories(path);
-        Files.createDirectories(path.resolve("nodes"), ownerOnly);
+        Files.createDirectories(path.resolve("nodes"));
         try (FileChannel _ = acquireLock()) {
             if (ClusterFile.exists(path)) {
                 throw new IOException("another command has just created a cluster in " + path);
             }
             Files.writeString(getCreationMarker(), "");
             file.save(path);
+        }
+    }
+
+    /** Makes the data and the logs private. The directory itself is left alone, because it can hold other files. */
+    void restrictPermissions() throws IOException {
+        for (Path entry : List.of(path.resolve("nodes"), path.resolve("logs"), getMemoryFile(), getLockFile())) {
+            PrivateFiles.restrictTree(entry);
+        }
+    }
+
+    /** Throws if the nodes would take other root tokens than {@code token} from their TLS directory. */
+    void requireAcceptedToken(String token) throws IOException {
+        Path tokenFile = getTlsDirectory().resolve(CertificateAuthority.TOKEN_FILE);
+        if (Files.exists(tokenFile) && !TokenOptions.readTokens(tokenFile).contains(token)) {
+            throw new IOException("the token in " + path.resolve(ClusterFile.FILE_NAME) + " differs from the one in "
+                    + tokenFile + "; write the intended root token to both");
         }
     }
 
@@ -85,8 +107,12 @@ final class ClusterDirectory {
                 zone);
     }
 
+    private Path getLockFile() {
+        return path.resolve("cluster.lock");
+    }
+
     private FileChannel acquireLock() throws IOException {
-        return FileChannel.open(path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+        return FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
                 .lock()
                 .channel();
     }

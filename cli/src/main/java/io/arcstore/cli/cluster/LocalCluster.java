@@ -58,6 +58,13 @@ public final class LocalCluster {
         }
     }
 
+    /** Replaces the token in the {@code cluster.json} in {@code path}, where commands and the gateway read it. */
+    public static void replaceToken(Path path, String token) throws IOException {
+        new ClusterDirectory(path)
+                .updateFile(
+                        file -> new ClusterFile(file.gateway(), file.gatewayPid(), token, file.seeds(), file.nodes()));
+    }
+
     /** Sets whether {@link #createCluster} creates certificates, which the nodes then use. */
     void setUsesTls(boolean isEnabled) {
         usesTls = isEnabled;
@@ -81,8 +88,10 @@ public final class LocalCluster {
         MemberValidator.validateMembers(creation.toSettings(nodeCount), toMembers(nodes, 1));
         String token = Secrets.generateSecret();
         if (usesTls) {
-            CertificateAuthority.openOrCreate(directory.getCertificatesDirectory(), token)
-                    .issueForNode(ClusterDirectory.HOST, CERTIFICATE_VALIDITY);
+            CertificateAuthority authority =
+                    CertificateAuthority.openOrCreate(directory.getCertificatesDirectory(), token);
+            authority.issueForNode(ClusterDirectory.HOST, CERTIFICATE_VALIDITY);
+            token = authority.readRootTokens().getFirst();
         }
         directory.createFile(new ClusterFile(
                 "http://" + ClusterDirectory.HOST + ":" + basePort, 0, token, getAddresses(nodes), nodes));

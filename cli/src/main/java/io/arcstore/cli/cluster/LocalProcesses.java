@@ -39,6 +39,8 @@ final class LocalProcesses {
     /** Launches the selected nodes that are not running, and returns {@code file} with their process ids. */
     ClusterFile launchNodes(ClusterFile file, Predicate<ClusterFile.Node> isSelected, boolean hasSeeds)
             throws IOException {
+        directory.restrictPermissions();
+        directory.requireAcceptedToken(file.token());
         Path memoryFile = directory.getMemoryFile();
         String memory = Files.exists(memoryFile)
                 ? Files.readString(memoryFile).strip()
@@ -108,7 +110,7 @@ final class LocalProcesses {
         if (!Files.exists(directory.getMemoryFile())) {
             arguments.add("--lazy-heap");
         }
-        Path tlsDirectory = directory.getCertificatesDirectory().resolve("nodes", ClusterDirectory.HOST);
+        Path tlsDirectory = directory.getTlsDirectory();
         if (Files.exists(tlsDirectory)) {
             arguments.addAll(List.of("--tls-directory", tlsDirectory.toString()));
         }

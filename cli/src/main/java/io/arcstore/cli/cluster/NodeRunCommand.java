@@ -1,17 +1,13 @@
 package io.arcstore.cli.cluster;
 
-import io.arcstore.cli.security.CertificateAuthority;
+import io.arcstore.cli.security.NodeCredentialFiles;
 import io.arcstore.client.Addresses;
 import io.arcstore.client.options.TokenOptions;
-import io.arcstore.model.ArcstoreException;
-import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.server.NodeRunner;
 import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.security.NodeCredentials;
-import io.arcstore.server.security.ServerTls;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +28,6 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class NodeRunCommand implements Callable<Integer> {
     private static final long STOP_TIMEOUT_SECONDS = 20;
-    private static final int MIN_TOKEN_LENGTH = 16;
 
     @Option(
             names = "--id",
@@ -132,8 +127,7 @@ public final class NodeRunCommand implements Callable<Integer> {
     }
 
     private NodeConfiguration createConfiguration() throws IOException {
-        ServerTls tls = tlsDirectory == null ? null : ServerTls.loadForNode(tlsDirectory);
-        NodeCredentials credentials = new NodeCredentials(readRootToken(), tls);
+        NodeCredentials credentials = NodeCredentialFiles.loadAndFollow(tlsDirectory, tokenOptions);
         String host = Addresses.parseAddress(address).getHostString();
         Member member = new Member(nodeId, address, zone, Objects.requireNonNullElse(machine, host), weight, false);
         return new NodeConfiguration(
@@ -143,21 +137,5 @@ public final class NodeRunCommand implements Callable<Integer> {
                 seeds,
                 credentials,
                 MemorySize.requireHeapBytes());
-    }
-
-    private String readRootToken() throws IOException {
-        String token = tokenOptions.findToken().orElse("");
-        if (token.isEmpty() && tlsDirectory != null) {
-            token = Files.readString(tlsDirectory.resolve(CertificateAuthority.TOKEN_FILE))
-                    .strip();
-        }
-        if (token.length() < MIN_TOKEN_LENGTH) {
-            throw new ArcstoreException(
-                    ErrorCode.UNAUTHENTICATED,
-                    "a node needs the root token of its cluster, of at least " + MIN_TOKEN_LENGTH
-                            + " characters; pass --tls-directory or --token-file, or set "
-                            + TokenOptions.ENVIRONMENT_VARIABLE);
-        }
-        return token;
     }
 }

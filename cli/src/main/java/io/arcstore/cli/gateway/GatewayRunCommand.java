@@ -1,10 +1,9 @@
 package io.arcstore.cli.gateway;
 
-import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.server.gateway.Gateway;
 import io.arcstore.server.gateway.GatewayOptions;
+import io.arcstore.server.security.CredentialReloader;
 import io.arcstore.server.security.ServerTls;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -62,15 +61,14 @@ final class GatewayRunCommand implements Callable<Integer> {
                     command.commandLine(), "--threads is " + threadCount + "; expected at least 1");
         }
         ServerTls tls = tlsDirectory == null ? null : ServerTls.loadForGateway(tlsDirectory);
-        ClientOptions clientOptions = cluster.toClientOptions();
-        try (ArcstoreClient client =
-                ArcstoreClient.open(clientOptions.withIoThreadCount(Math.ceilDiv(threadCount, 2)))) {
-            Gateway gateway = new Gateway(
-                    GatewayOptions.of(new InetSocketAddress(host, port), threadCount, tls),
-                    client,
-                    clientOptions.token());
+        GatewayOptions options = GatewayOptions.of(new InetSocketAddress(host, port), threadCount, tls);
+        try (ReloadingClient client = new ReloadingClient(cluster, Math.ceilDiv(threadCount, 2))) {
+            Gateway gateway = client.startGateway(options);
             Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "arcstore-gateway-shutdown"));
             LOG.info("The gateway listens on {}", gateway.getUrl());
+            if (tls != null) {
+                CredentialReloader.startPolling(tls::reloadFiles);
+            }
             gateway.awaitTermination();
         }
         return ExitCode.OK;

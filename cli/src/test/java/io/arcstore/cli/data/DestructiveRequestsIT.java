@@ -189,11 +189,11 @@ class DestructiveRequestsIT {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 5, 30})
-    void importReportsATruncatedSecondGzipMember(int byteCount) throws IOException {
+    @CsvSource({"1,Unexpected data", "5,line 2: the gzip data is truncated", "30,line 2: the gzip data is truncated"})
+    void importReportsATruncatedSecondGzipMember(int byteCount, String expectedMessage) throws IOException {
         Path file = Files.write(directory.resolve("members.jsonl.gz"), encodeGzip(formatRecord("users/5")));
         Files.write(file, Arrays.copyOf(encodeGzip(formatRecord("users/6")), byteCount), StandardOpenOption.APPEND);
-        cluster.run("import", file.toString()).requireFailure(1, "IO_ERROR", file.toString());
+        cluster.run("import", file.toString()).requireFailure(1, "IO_ERROR", expectedMessage);
     }
 
     @Test

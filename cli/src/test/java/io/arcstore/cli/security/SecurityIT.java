@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.PortRange;
 import io.arcstore.cli.TestCluster;
-import io.arcstore.client.Addresses;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
-import io.arcstore.client.ClientTls;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ErrorCode;
@@ -21,19 +19,8 @@ import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.SurveyRequest;
-import io.arcstore.protocol.wire.Frames;
-import io.arcstore.protocol.wire.Hello;
-import io.arcstore.protocol.wire.HelloReply;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -61,8 +48,15 @@ import tools.jackson.databind.json.JsonMapper;
 /** Tries every native request and every HTTP route with every kind of insufficient credentials, on a cluster with TLS. */
 class SecurityIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final Set<String> READ_REQUESTS =
-            Set.of("Read", "TentativeRead", "Probe", "GetTopology", "GetNodeStatus", "ConfirmTopology", "RankRoots");
+    private static final Set<String> READ_REQUESTS = Set.of(
+            "Read",
+            "TentativeRead",
+            "Probe",
+            "GetTopology",
+            "GetNodeStatus",
+            "ConfirmTopology",
+            "RankRoots",
+            "ResolveToken");
     private static final Map<String, String> BODIES = Map.of(
             "/v1/read",
             "{\"coordinate\":\"users/1\"}",
@@ -125,7 +119,7 @@ class SecurityIT {
                 .contains("Write")
                 .hasSize(READ_REQUESTS.size() + 1);
         assertThat(findUnrefusedRequests(getOptions(prefixToken), ErrorCode.FORBIDDEN, _ -> true))
-                .containsExactlyInAnyOrder("GetTopology", "Probe");
+                .containsExactlyInAnyOrder("GetTopology", "Probe", "ResolveToken");
     }
 
     @Test
@@ -355,27 +349,13 @@ class SecurityIT {
     }
 
     private static boolean isPeerAccepted(@Nullable Path identity, String token) throws IOException {
-        InetSocketAddress address = Addresses.resolveAddress(file.seeds().getFirst());
         try (Socket socket =
-                createContext(identity).getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
-            ByteBuf hello = Unpooled.buffer();
-            Frames.writeHello(new Hello.Peer(token, "test", file.seeds().getLast(), "n1", true), hello);
-            hello.readBytes(socket.getOutputStream(), hello.readableBytes());
-            DataInputStream input = new DataInputStream(socket.getInputStream());
-            return Frames.HELLO_REPLY.decode(input.readNBytes(input.readInt())) instanceof HelloReply.Accepted;
-        } catch (SSLException | SocketException _) {
-            return false;
+                TlsConnections.openSocket(createContext(identity), file.seeds().getFirst())) {
+            return TlsConnections.isPeerAccepted(socket, token);
         }
     }
 
     private static SSLContext createContext(@Nullable Path identity) throws SSLException {
-        SslContextBuilder builder =
-                ClientTls.createBuilder(certificates.resolve("ca.crt")).sslProvider(SslProvider.JDK);
-        if (identity != null) {
-            builder.keyManager(
-                    identity.resolve("tls.crt").toFile(),
-                    identity.resolve("tls.key").toFile());
-        }
-        return ((JdkSslContext) builder.build()).context();
+        return TlsConnections.createContext(certificates.resolve("ca.crt"), identity);
     }
 }

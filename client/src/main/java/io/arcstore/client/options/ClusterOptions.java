@@ -4,6 +4,7 @@ import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -46,7 +47,7 @@ public final class ClusterOptions {
             Path path = findDirectory().orElseThrow();
             ClusterFile cluster = ClusterFile.load(path);
             return cluster.toClientOptions(
-                    path, token.hasTokenFile() ? token.findToken().orElseThrow() : cluster.token());
+                    path, token.findTokenFile().isPresent() ? token.findToken().orElseThrow() : cluster.token());
         }
         if (directory != null) {
             throw new ParameterException(command.commandLine(), "--directory and --seeds are mutually exclusive");
@@ -59,6 +60,11 @@ public final class ClusterOptions {
                                         "--seeds needs a token; set " + TokenOptions.ENVIRONMENT_VARIABLE
                                                 + " or pass --token-file")))
                 .withCaFile(caFile);
+    }
+
+    /** Returns whether {@link #toClientOptions} can be called again, which it cannot with a pipe as the token file. */
+    public boolean isRereadable() {
+        return token.findTokenFile().map(Files::isRegularFile).orElse(true);
     }
 
     /** Returns whether {@code --directory} or {@code --seeds} was given. */

@@ -3,14 +3,20 @@ package io.arcstore.client.options;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.Set;
 
 /** Writes files that hold secrets or documents. */
 public final class PrivateFiles {
+    private static final Set<PosixFilePermission> OWNER_PERMISSIONS = PosixFilePermissions.fromString("rwx------");
+
     /** Produces the content of a file. */
     public interface ContentWriter {
         void writeContent(OutputStream stream) throws IOException;
@@ -20,8 +26,7 @@ public final class PrivateFiles {
 
     /** Like {@link #replaceFile}, and creates the missing directories, which only the owner can enter. */
     public static void writeFile(Path file, byte[] content) throws IOException {
-        Files.createDirectories(
-                getDirectory(file), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Files.createDirectories(getDirectory(file), PosixFilePermissions.asFileAttribute(OWNER_PERMISSIONS));
         replaceFile(file, stream -> stream.write(content));
     }
 
@@ -39,6 +44,31 @@ public final class PrivateFiles {
             syncPath(directory);
         } finally {
             Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    /**
+     * Removes the permissions of group and others from {@code path} and everything below it. It skips symbolic links, and
+     * entries that are absent or belong to another user, such as {@code lost+found}.
+     */
+    public static void restrictTree(Path path) throws IOException {
+        if (Files.isSymbolicLink(path)) {
+            return;
+        }
+        try {
+            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+            if (permissions.retainAll(OWNER_PERMISSIONS)) {
+                Files.setPosixFilePermissions(path, permissions);
+            }
+        } catch (FileSystemException absentOrForeign) {
+            // The root of a mounted volume can belong to another user, and still hold files of this one.
+        }
+        if (Files.isDirectory(path) && Files.isReadable(path)) {
+            try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
+                for (Path child : children) {
+                    restrictTree(child);
+                }
+            }
         }
     }
 

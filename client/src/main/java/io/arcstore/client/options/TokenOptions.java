@@ -3,6 +3,7 @@ package io.arcstore.client.options;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -17,21 +18,33 @@ public final class TokenOptions {
             description = "Read the access token from FILE instead of " + ENVIRONMENT_VARIABLE + ".")
     private @Nullable Path tokenFile;
 
-    /** Returns the token in {@code --token-file}, or else the one in the environment. */
-    public Optional<String> findToken() throws IOException {
-        if (tokenFile == null) {
-            return Optional.ofNullable(System.getenv(ENVIRONMENT_VARIABLE))
-                    .map(String::strip)
-                    .filter(token -> !token.isEmpty());
+    /** Returns the tokens in {@code file}, one per line. There is at least one. */
+    public static List<String> readTokens(Path file) throws IOException {
+        List<String> tokens = Files.readString(file)
+                .lines()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty())
+                .toList();
+        if (tokens.isEmpty()) {
+            throw new IOException("the token file " + file + " is empty");
         }
-        String token = Files.readString(tokenFile).strip();
-        if (token.isEmpty()) {
-            throw new IOException("--token-file " + tokenFile + " is empty");
-        }
-        return Optional.of(token);
+        return tokens;
     }
 
-    boolean hasTokenFile() {
-        return tokenFile != null;
+    public static Optional<String> findEnvironmentToken() {
+        return Optional.ofNullable(System.getenv(ENVIRONMENT_VARIABLE))
+                .map(String::strip)
+                .filter(token -> !token.isEmpty());
+    }
+
+    /** Returns the first token in {@code --token-file}, or else the one in the environment. */
+    public Optional<String> findToken() throws IOException {
+        return tokenFile == null
+                ? findEnvironmentToken()
+                : Optional.of(readTokens(tokenFile).get(0));
+    }
+
+    public Optional<Path> findTokenFile() {
+        return Optional.ofNullable(tokenFile);
     }
 }

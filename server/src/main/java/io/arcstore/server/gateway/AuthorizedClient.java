@@ -64,6 +64,11 @@ record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements A
     }
 
     @Override
+    public CompletableFuture<AccessToken> resolveTokenAsync(String otherToken, long minEpoch) {
+        return delegate.resolveTokenAsync(otherToken, minEpoch);
+    }
+
+    @Override
     public CompletableFuture<Response> callNodeAsync(String node, Request request, Duration timeout) {
         token.requireClusterWide(Role.ADMIN);
         return delegate.callNodeAsync(node, request, timeout);

@@ -1,16 +1,24 @@
 package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.AccessToken;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.TokenText;
 import io.arcstore.model.Topology;
+import io.arcstore.server.http.Reply;
 import io.arcstore.server.security.BearerHeader;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the {@code Authorization} header of a request to the client that may serve it. The nodes check the gateway's own token.
- * Any other token is checked here, against a topology that is refreshed while such requests arrive.
+ * A node supplies the permissions of any other token. They are cached until the cluster state changes, which the gateway
+ * sees in a topology that it refreshes while such requests arrive.
  */
 final class BearerAuthenticator {
     private static final long REFRESH_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -20,13 +28,19 @@ final class BearerAuthenticator {
     private final ArcstoreClient client;
     private final String ownToken;
     private volatile @Nullable FetchedTopology latest;
-    private @Nullable CompletableFuture<Topology> pendingFetch;
+    private @Nullable CompletableFuture<FetchedTopology> pendingFetch;
 
-    private record FetchedTopology(Topology topology, long requestNanos) {}
+    /** {@code tokensByDigest} has only tokens that were valid in the cluster state of {@code topology}, or a later one. */
+    private record FetchedTopology(Topology topology, long requestNanos, Map<String, AccessToken> tokensByDigest) {}
 
     BearerAuthenticator(ArcstoreClient client, String ownToken) {
         this.client = client;
         this.ownToken = ownToken;
+    }
+
+    /** Returns the client with the gateway's own token. */
+    ArcstoreClient getOwnClient() {
+        return client;
     }
 
     /** Throws UNAUTHENTICATED, or fails with it. The gateway buffers no request body before the result is known. */
@@ -35,16 +49,44 @@ final class BearerAuthenticator {
         if (TokenText.isEqual(text, ownToken)) {
             return CompletableFuture.completedFuture(client);
         }
-        long tokenEpoch = TokenText.parseEpoch(text);
-        return getTopology(tokenEpoch)
-                // The first fetch may have begun before the token was created.
-                .thenCompose(topology -> topology.getEpoch() < tokenEpoch
-                        ? fetchTopology()
-                        : CompletableFuture.completedFuture(topology))
-                .thenApply(topology -> new AuthorizedClient(client, TokenText.resolveToken(text, topology)));
+        // During a rotation two root tokens are valid. A gateway with a lesser token offers no way to guess either.
+        boolean isRootToken = TokenText.isGeneratedRootToken(text) && TokenText.isGeneratedRootToken(ownToken);
+        return (isRootToken ? client.resolveTokenAsync(text, 1) : resolveIssuedToken(text))
+                .exceptionally(BearerAuthenticator::throwWithoutAddresses)
+                .thenApply(token -> new AuthorizedClient(client, token));
     }
 
-    private CompletableFuture<Topology> getTopology(long minEpoch) {
+    private CompletableFuture<AccessToken> resolveIssuedToken(String text) {
+        long tokenEpoch = TokenText.parseEpoch(text);
+        String digest = TokenText.computeDigest(text);
+        return getTopology(tokenEpoch)
+                // The first fetch may have begun before the token was created.
+                .thenCompose(fetched -> fetched.topology().getEpoch() < tokenEpoch
+                        ? fetchTopology()
+                        : CompletableFuture.completedFuture(fetched))
+                .thenCompose(fetched -> {
+                    TokenText.requireEpoch(tokenEpoch, fetched.topology());
+                    AccessToken cached = fetched.tokensByDigest().get(digest);
+                    return cached != null
+                            ? CompletableFuture.completedFuture(cached)
+                            : client.resolveTokenAsync(text, fetched.topology().getEpoch())
+                                    .thenApply(token -> fetched.tokensByDigest().computeIfAbsent(digest, _ -> token));
+                });
+    }
+
+    /** The messages of the client name nodes, and the caller is not authenticated. */
+    private static AccessToken throwWithoutAddresses(Throwable failure) {
+        if (!(Reply.unwrapFailure(failure) instanceof ArcstoreException refusal)) {
+            throw new CompletionException(failure);
+        }
+        throw refusal.getCode() == ErrorCode.UNAUTHENTICATED
+                ? TokenText.createRefusal()
+                : new ArcstoreException(
+                        refusal.getCode(),
+                        "no node could verify the token; the cluster is unreachable or overloaded, or the token belongs to another one");
+    }
+
+    private CompletableFuture<FetchedTopology> getTopology(long minEpoch) {
         FetchedTopology cached = latest;
         long ageNanos = cached == null ? 0 : System.nanoTime() - cached.requestNanos();
         if (cached == null || ageNanos > MAX_AGE_NANOS || cached.topology().getEpoch() < minEpoch) {
@@ -53,10 +95,10 @@ final class BearerAuthenticator {
         if (ageNanos > REFRESH_AGE_NANOS) {
             var _ = fetchTopology();
         }
-        return CompletableFuture.completedFuture(cached.topology());
+        return CompletableFuture.completedFuture(cached);
     }
 
-    private synchronized CompletableFuture<Topology> fetchTopology() {
+    private synchronized CompletableFuture<FetchedTopology> fetchTopology() {
         if (pendingFetch == null || pendingFetch.isDone()) {
             long requestNanos = System.nanoTime();
             FetchedTopology previous = latest;
@@ -64,8 +106,14 @@ final class BearerAuthenticator {
                 Topology newest = previous != null && previous.topology().getEpoch() > fetched.getEpoch()
                         ? previous.topology()
                         : fetched;
-                latest = new FetchedTopology(newest, requestNanos);
-                return newest;
+                Map<String, AccessToken> tokens = previous != null
+                                && previous.topology().getCluster().updatedEpoch()
+                                        == newest.getCluster().updatedEpoch()
+                        ? previous.tokensByDigest()
+                        : new ConcurrentHashMap<>();
+                FetchedTopology result = new FetchedTopology(newest, requestNanos, tokens);
+                latest = result;
+                return result;
             });
         }
         return pendingFetch;

@@ -5,6 +5,9 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Role;
 import io.arcstore.server.gateway.json.ArcFields;
 import io.arcstore.server.gateway.json.ResultFields;
+import io.arcstore.server.http.ApiRequest;
+import io.arcstore.server.http.Endpoint;
+import io.arcstore.server.http.Reply;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
@@ -16,7 +19,7 @@ final class ClusterEndpoints {
 
     private ClusterEndpoints() {}
 
-    static List<Endpoint> createEndpoints(ProcessMetrics metrics) {
+    static List<Endpoint<ArcstoreClient>> createEndpoints(ProcessMetrics metrics) {
         return List.of(
                 Endpoint.of(HttpMethod.GET, "/v1/locate/" + Endpoint.COORDINATE, ClusterEndpoints::locateCoordinate),
                 Endpoint.of(HttpMethod.GET, "/v1/status", ClusterEndpoints::getStatus)

@@ -13,6 +13,9 @@ import io.arcstore.server.gateway.json.BatchRequest;
 import io.arcstore.server.gateway.json.ReadRequest;
 import io.arcstore.server.gateway.json.ResultFields;
 import io.arcstore.server.gateway.json.Versions;
+import io.arcstore.server.http.ApiRequest;
+import io.arcstore.server.http.Endpoint;
+import io.arcstore.server.http.Reply;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
@@ -32,7 +35,7 @@ final class DocumentEndpoints {
 
     private DocumentEndpoints() {}
 
-    static List<Endpoint> createEndpoints() {
+    static List<Endpoint<ArcstoreClient>> createEndpoints() {
         return List.of(
                 Endpoint.of(HttpMethod.POST, "/v1/read", DocumentEndpoints::readPage)
                         .withMaxBodyBytes(MAX_READ_BODY_BYTES),
@@ -40,12 +43,14 @@ final class DocumentEndpoints {
                 Endpoint.of(
                                 HttpMethod.PUT,
                                 DOCUMENT_PATH,
-                                (client, request) -> storeBody(client, request, Operation::put))
+                                (ArcstoreClient client, ApiRequest request) ->
+                                        storeBody(client, request, Operation::put))
                         .withMaxBodyBytes(Limits.MAX_DOCUMENT_BYTES),
                 Endpoint.of(
                                 HttpMethod.PATCH,
                                 DOCUMENT_PATH,
-                                (client, request) -> storeBody(client, request, Operation::patch))
+                                (ArcstoreClient client, ApiRequest request) ->
+                                        storeBody(client, request, Operation::patch))
                         .withMaxBodyBytes(Limits.MAX_DOCUMENT_BYTES),
                 Endpoint.of(HttpMethod.DELETE, DOCUMENT_PATH, DocumentEndpoints::deleteDocument)
                         .withQueryNames("recursive"),

@@ -1,6 +1,7 @@
 package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.server.http.HttpService;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.ServerTls;
 import io.netty.bootstrap.ServerBootstrap;
@@ -12,36 +13,26 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A running HTTP gateway. */
 public final class Gateway implements AutoCloseable {
-    private static final int MAX_HEAD_BYTES = 16 << 10;
-    private static final int MAX_CHUNK_BYTES = 64 << 10;
-
-    /** Above the number of requests that fit in one socket read of 64 KiB, after which a busy connection stops reading. */
-    private static final int MAX_PIPELINE_DEPTH = 8192;
-
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
     private final EventLoopGroup eventLoops;
     private final ExecutorService workers;
-    private final GatewayContext context;
+    private final @Nullable ServerTls tls;
+    private final GatewayApplication application;
+    private final HttpService<ArcstoreClient> service;
     private final Channel listener;
 
     /** Binds without contacting the cluster. The caller closes {@code client} after this gateway. */
@@ -50,22 +41,14 @@ public final class Gateway implements AutoCloseable {
                 options.threadCount(), new DefaultThreadFactory("arcstore-gateway", true), EpollIoHandler.newFactory());
         workers = Executors.newFixedThreadPool(
                 options.threadCount(), new DefaultThreadFactory("arcstore-gateway-worker", true));
-        ProcessMetrics metrics = new ProcessMetrics(options.tls());
-        context = new GatewayContext(
-                options,
-                createEndpoints(metrics),
-                new BearerAuthenticator(client, token),
-                client,
-                workers,
-                metrics,
-                new AtomicLong(),
-                new LargeReplyBudget(options.maxBufferedBytes(), options.stallTimeout()),
-                new AtomicInteger());
+        tls = options.tls();
+        application = new GatewayApplication(new ProcessMetrics(tls), new BearerAuthenticator(client, token));
+        service = new HttpService<>(application, options.stallTimeout(), options.maxBufferedBytes(), workers);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childHandler(new ConnectionInitializer(context))
+                .childHandler(new ConnectionInitializer())
                 .bind(options.address())
                 .awaitUninterruptibly();
         listener = binding.channel();
@@ -78,19 +61,15 @@ public final class Gateway implements AutoCloseable {
         }
     }
 
-    static List<Endpoint> createEndpoints(ProcessMetrics metrics) {
-        return Stream.of(
-                        DocumentEndpoints.createEndpoints(),
-                        ClusterEndpoints.createEndpoints(metrics),
-                        StaticEndpoints.createEndpoints())
-                .flatMap(List::stream)
-                .toList();
-    }
-
     /** Returns the base URL, with the port that was bound. */
     public String getUrl() {
-        return (context.options().tls() == null ? "http://" : "https://")
+        return (tls == null ? "http://" : "https://")
                 + NetUtil.toSocketAddressString((InetSocketAddress) listener.localAddress());
+    }
+
+    /** Serves later requests with {@code client}, which has {@code token}. The caller closes the previous client. */
+    public void replaceClient(ArcstoreClient client, String token) {
+        application.setAuthenticator(new BearerAuthenticator(client, token));
     }
 
     public void awaitTermination() {
@@ -102,37 +81,20 @@ public final class Gateway implements AutoCloseable {
     public void close() {
         listener.close().awaitUninterruptibly();
         long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
-        while (context.activeRequestCount().get() > 0 && System.nanoTime() - deadlineNanos < 0) {
+        while (service.getActiveRequestCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         workers.shutdown();
     }
 
-    private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
-        private final GatewayContext context;
-
-        ConnectionInitializer(GatewayContext context) {
-            this.context = context;
-        }
-
+    private final class ConnectionInitializer extends ChannelInitializer<Channel> {
         @Override
         protected void initChannel(Channel channel) {
-            ServerTls tls = context.options().tls();
             if (tls != null) {
-                channel.pipeline().addLast(tls.acceptor().newHandler(channel.alloc()));
+                channel.pipeline().addLast(tls.getIdentity().acceptor().newHandler(channel.alloc()));
             }
-            channel.pipeline()
-                    .addLast(
-                            new IdleStateHandler(
-                                    true, 0, 0, context.options().stallTimeout().toMillis(), TimeUnit.MILLISECONDS),
-                            new HttpServerCodec(
-                                    new HttpDecoderConfig()
-                                            .setMaxInitialLineLength(MAX_HEAD_BYTES)
-                                            .setMaxHeaderSize(MAX_HEAD_BYTES)
-                                            .setMaxChunkSize(MAX_CHUNK_BYTES),
-                                    MAX_PIPELINE_DEPTH),
-                            new HttpConnection(context, channel));
+            service.createHandlers(channel).forEach(channel.pipeline()::addLast);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.routing.Operation;
 import io.arcstore.server.gateway.json.Versions;
+import io.arcstore.server.http.ApiRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;

@@ -1,5 +1,8 @@
 package io.arcstore.server.gateway;
 
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.server.http.Endpoint;
+import io.arcstore.server.http.Reply;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,7 +19,7 @@ final class StaticEndpoints {
 
     private StaticEndpoints() {}
 
-    static List<Endpoint> createEndpoints() {
+    static List<Endpoint<ArcstoreClient>> createEndpoints() {
         return List.of(
                 createEndpoint("/openapi.json", "openapi.json", Reply.JSON_TYPE),
                 createEndpoint("/", "dashboard.html", "text/html; charset=utf-8"),
@@ -24,7 +27,7 @@ final class StaticEndpoints {
                 createEndpoint("/dashboard.js", "dashboard.js", "text/javascript; charset=utf-8"));
     }
 
-    private static Endpoint createEndpoint(String path, String resourceName, String contentType) {
+    private static Endpoint<ArcstoreClient> createEndpoint(String path, String resourceName, String contentType) {
         try (InputStream resource = StaticEndpoints.class.getResourceAsStream(resourceName)) {
             Reply reply = Reply.ofBytes(
                             contentType,

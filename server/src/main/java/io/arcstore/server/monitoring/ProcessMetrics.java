@@ -45,7 +45,7 @@ public final class ProcessMetrics {
             registry.register(() -> createGauge(
                     "certificate_expiry_timestamp_seconds",
                     "When the TLS certificate ends.",
-                    tls.expiry().getEpochSecond()));
+                    tls.getIdentity().certificate().getNotAfter().toInstant().getEpochSecond()));
         }
     }
 

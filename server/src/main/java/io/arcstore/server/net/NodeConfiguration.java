@@ -22,6 +22,6 @@ public record NodeConfiguration(
         NodeCredentials credentials,
         long heapBytes) {
     public NodeConfiguration {
-        ServerTls.requireOffLoopback(listenAddress, credentials.tls());
+        ServerTls.requireOffLoopback(listenAddress, credentials.findTls());
     }
 }

@@ -11,7 +11,8 @@ import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.MalformedMessageException;
-import io.arcstore.server.monitoring.NodeHttpHandler;
+import io.arcstore.server.http.HttpService;
+import io.arcstore.server.monitoring.NodeHttpApplication;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.ClientAuthorizer;
 import io.arcstore.server.security.NodeCredentials;
@@ -19,7 +20,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -31,7 +31,6 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets of a node: one port for clients and peers, and the connections that the node opens. */
@@ -44,7 +43,7 @@ public final class NodeNetwork {
     private final NodeLoop loop;
     private final Member self;
     private final NodeCredentials credentials;
-    private final Supplier<ChannelHandler> httpHandlerFactory;
+    private final HttpService<NodeEndpoint> http;
     private final ConnectionSet connections;
     private final PeerTransport transport;
     private final ClientSession.Shared clients;
@@ -57,8 +56,9 @@ public final class NodeNetwork {
         credentials = configuration.credentials();
         connections = new ConnectionSet(loop, memory.getConnectionCount());
         transport = new PeerTransport(self, connections, credentials, memory.getFrameBytes(), this::getNode);
-        ProcessMetrics metrics = new ProcessMetrics(credentials.tls());
-        httpHandlerFactory = () -> new NodeHttpHandler(getNode(), credentials, metrics, configuration.dataDirectory());
+        ProcessMetrics metrics = new ProcessMetrics(credentials.findTls());
+        http = new NodeHttpApplication(this::getNode, loop, credentials, metrics, configuration.dataDirectory())
+                .createService();
         clients = new ClientSession.Shared(
                 loop,
                 request -> getNode().onRequestRefused(request),
@@ -100,7 +100,7 @@ public final class NodeNetwork {
                         } else {
                             channel.pipeline()
                                     .addLast(
-                                            new ProtocolDetector(credentials.tls(), httpHandlerFactory),
+                                            new ProtocolDetector(credentials.findTls(), http),
                                             new HelloSession(channel).connection);
                         }
                     }
@@ -122,6 +122,7 @@ public final class NodeNetwork {
 
     private void runTick() {
         connections.onTick();
+        transport.closeLinksAfterRevocation();
         clients.requestBudget().onTick();
         loop.schedule(TICK_NANOS, this::runTick);
     }
@@ -155,7 +156,7 @@ public final class NodeNetwork {
         }
 
         private void acceptHello(Hello hello, ConnectionVersion version) {
-            if (credentials.tls() != null && channel.pipeline().get(SslHandler.class) == null) {
+            if (credentials.findTls() != null && channel.pipeline().get(SslHandler.class) == null) {
                 throw new ArcstoreException(
                         ErrorCode.UNAUTHENTICATED,
                         "this node requires TLS; pass --ca-file to a client, or --tls-directory to a node");
@@ -163,7 +164,7 @@ public final class NodeNetwork {
             switch (hello) {
                 case Hello.Client client -> {
                     ClientAuthorizer authorizer =
-                            new ClientAuthorizer(client.token(), credentials.rootToken(), getNode()::getTopology);
+                            new ClientAuthorizer(client.token(), credentials, getNode()::getTopology);
                     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_CLIENT_SOCKET_UNSENT_BYTES);
                     connection.establish(
                             new ClientSession(connection, clients, authorizer, version), clients.outputBudget());

@@ -80,10 +80,14 @@ final class PeerLink implements ReplyChannel {
     /** Closes both connections if neither has carried a frame since the last call. Closing only one would start a failover. */
     void closeIfIdle() {
         if (!isUsed) {
-            closeOutbound();
-            closeInbound();
+            closeConnections();
         }
         isUsed = false;
+    }
+
+    void closeConnections() {
+        closeOutbound();
+        closeInbound();
     }
 
     private void closeInbound() {

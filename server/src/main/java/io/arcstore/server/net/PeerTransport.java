@@ -55,6 +55,7 @@ final class PeerTransport implements Transport {
     private final Map<String, String> announcedAddresses = new ConcurrentHashMap<>();
     private final Map<String, PeerLink> links = new HashMap<>();
     private final Map<String, PeerLink> bulkLinks = new HashMap<>();
+    private long handledRevocationCount;
 
     PeerTransport(
             Member self,
@@ -121,7 +122,8 @@ final class PeerTransport implements Transport {
         Connection connection = new Connection(connections, outputBudget, session);
         int requiredVersion = ConnectionVersion.getClusterVersion(node.get()).required();
         connection.send(output -> Frames.writeHello(
-                new Hello.Peer(credentials.rootToken(), nodeId, ownAddress, peerId, isBulk, requiredVersion), output));
+                new Hello.Peer(credentials.getPresentedToken(), nodeId, ownAddress, peerId, isBulk, requiredVersion),
+                output));
         // Resolving a host name blocks.
         var _ = CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(address), Thread::startVirtualThread)
                 .whenCompleteAsync(
@@ -139,10 +141,17 @@ final class PeerTransport implements Transport {
 
     /** Closes the idle connections, now and periodically. */
     void closeIdleLinks() {
-        Stream.concat(links.values().stream(), bulkLinks.values().stream())
-                .toList()
-                .forEach(PeerLink::closeIfIdle);
+        listLinks().forEach(PeerLink::closeIfIdle);
         loop.schedule(IDLE_CHECK_INTERVAL_NANOS, this::closeIdleLinks);
+    }
+
+    /** Makes every peer authenticate again if a root token or an authority has been retired since the last call. */
+    void closeLinksAfterRevocation() {
+        long revocationCount = credentials.getRevocationCount();
+        if (revocationCount != handledRevocationCount) {
+            handledRevocationCount = revocationCount;
+            listLinks().forEach(PeerLink::closeConnections);
+        }
     }
 
     List<String> getAnnouncedAddresses() {
@@ -166,7 +175,7 @@ final class PeerTransport implements Transport {
     }
 
     private void connect(Connection connection, InetSocketAddress address) {
-        ServerTls tls = credentials.tls();
+        ServerTls tls = credentials.findTls();
         if (tls == null && !address.getAddress().isLoopbackAddress()) {
             connection.closeWithWarning("peer " + address + " is off loopback; restart this node with --tls-directory");
             return;
@@ -182,7 +191,8 @@ final class PeerTransport implements Transport {
                     protected void initChannel(Channel channel) {
                         if (tls != null) {
                             channel.pipeline()
-                                    .addLast(tls.dialer()
+                                    .addLast(tls.getIdentity()
+                                            .dialer()
                                             .newHandler(channel.alloc(), address.getHostString(), address.getPort()));
                         }
                         channel.pipeline().addLast(connection);
@@ -194,6 +204,11 @@ final class PeerTransport implements Transport {
                         connection.close();
                     }
                 });
+    }
+
+    private List<PeerLink> listLinks() {
+        return Stream.concat(links.values().stream(), bulkLinks.values().stream())
+                .toList();
     }
 
     private PeerLink getLink(String peerId, boolean isBulk) {

@@ -1,13 +1,12 @@
 package io.arcstore.server.net;
 
+import io.arcstore.server.http.HttpService;
 import io.arcstore.server.security.ServerTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +17,11 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     private static final byte TLS_HANDSHAKE = 22;
 
     private final @Nullable ServerTls tls;
-    private final Supplier<ChannelHandler> httpHandlerFactory;
+    private final HttpService<?> http;
 
-    ProtocolDetector(@Nullable ServerTls tls, Supplier<ChannelHandler> httpHandlerFactory) {
+    ProtocolDetector(@Nullable ServerTls tls, HttpService<?> http) {
         this.tls = tls;
-        this.httpHandlerFactory = httpHandlerFactory;
+        this.http = http;
     }
 
     @Override
@@ -31,9 +30,9 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         List<ChannelHandler> handlers = List.of();
         if (firstByte == TLS_HANDSHAKE && tls != null) {
             handlers =
-                    List.of(tls.acceptor().newHandler(context.alloc()), new ProtocolDetector(null, httpHandlerFactory));
+                    List.of(tls.getIdentity().acceptor().newHandler(context.alloc()), new ProtocolDetector(null, http));
         } else if (firstByte >= 'A' && firstByte <= 'Z') {
-            handlers = List.of(new HttpServerCodec(), httpHandlerFactory.get());
+            handlers = http.createHandlers(context.channel());
         }
         handlers.reversed().forEach(handler -> context.pipeline().addAfter(context.name(), null, handler));
         context.pipeline().remove(this);

@@ -3,44 +3,57 @@ package io.arcstore.server.security;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
 import io.arcstore.model.Role;
-import io.arcstore.model.TokenText;
 import io.arcstore.model.Topology;
-import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.CredentialRequest;
+import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.SurveyRequest;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which requests one client connection may make. A revocation applies to open connections too. */
 public final class ClientAuthorizer {
     private final String tokenText;
-    private final boolean isRoot;
+    private final NodeCredentials credentials;
     private final Supplier<@Nullable Topology> topologySupplier;
     private AccessToken token = AccessToken.ROOT;
+    /** Null if the token has no prefixes. */
+    private @Nullable PrefixScope scope;
+
     private long resolvedEpoch = -1;
+    private long resolvedRevocationCount;
 
     /** Throws an {@link ArcstoreException} unless {@code tokenText} is valid now. */
-    public ClientAuthorizer(String tokenText, String rootToken, Supplier<@Nullable Topology> topologySupplier) {
+    public ClientAuthorizer(
+            String tokenText, NodeCredentials credentials, Supplier<@Nullable Topology> topologySupplier) {
         this.tokenText = tokenText;
-        this.isRoot = TokenText.isEqual(tokenText, rootToken);
+        this.credentials = credentials;
         this.topologySupplier = topologySupplier;
         resolveToken();
     }
 
     /** Returns the current permissions, or throws if the token has been revoked. */
     public AccessToken resolveToken() {
-        if (!isRoot) {
-            Topology topology = topologySupplier.get();
-            long epoch = topology == null ? 0 : topology.getCluster().updatedEpoch();
-            if (epoch != resolvedEpoch) {
-                token = TokenText.resolveToken(tokenText, topology);
-                resolvedEpoch = epoch;
+        Topology topology = topologySupplier.get();
+        long epoch = topology == null ? 0 : topology.getCluster().updatedEpoch();
+        long revocationCount = credentials.getRevocationCount();
+        if (epoch != resolvedEpoch || revocationCount != resolvedRevocationCount) {
+            token = credentials.resolveToken(tokenText, topology);
+            if (topology != null && !token.prefixes().isEmpty()) {
+                scope = new PrefixScope(token.prefixes(), topology.getSettings().rootDepths());
             }
+            resolvedEpoch = epoch;
+            resolvedRevocationCount = revocationCount;
         }
         return token;
     }
@@ -49,13 +62,14 @@ public final class ClientAuthorizer {
     public void checkRequest(Request request) {
         AccessToken current = resolveToken();
         switch (request) {
-            case Request.Read read -> read.scans().forEach(scan -> current.requireInterval(scan.interval()));
+            case Request.Read read -> requireScope(read.root(), read.scans(), Scan::interval);
             case Request.TentativeRead tentative -> checkRequest(tentative.read());
             case Request.Write write -> {
                 current.requireRole(Role.WRITE);
-                write.mutations().forEach(mutation -> current.requireInterval(mutation.getInterval()));
+                requireScope(write.root(), write.mutations(), Mutation::getInterval);
             }
-            case Request.GetTopology _, Request.Probe _ -> current.requireRole(Role.READ);
+            case Request.GetTopology _, Request.Probe _, CredentialRequest.ResolveToken _ ->
+                current.requireRole(Role.READ);
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
             case PieceRequest _,
@@ -70,18 +84,24 @@ public final class ClientAuthorizer {
         }
     }
 
-    /** Hides the other tokens from a client that is limited to prefixes. */
+    /** Returns {@code response} without what the token may not learn. */
     public Response filterResponse(Response response) {
-        if (token.prefixes().isEmpty()
-                || !(response instanceof Response.TopologyResult(TopologyDelta delta))
-                || delta.cluster() == null) {
-            return response;
+        return token.role() == Role.ADMIN ? response : ResponseFilter.redactResponse(response, scope);
+    }
+
+    /** A node routes by {@code root}, so an unrelated one would let the client probe for the boundaries of arcs. */
+    private <T> void requireScope(@Nullable Position root, List<T> items, Function<T, Interval> getInterval) {
+        if (scope == null) {
+            return;
         }
-        return new Response.TopologyResult(new TopologyDelta(
-                delta.clusterId(),
-                delta.baseEpoch(),
-                delta.epoch(),
-                delta.cluster().withoutTokens(),
-                delta.placements()));
+        if (items.isEmpty()) {
+            throw token.createPrefixRefusal();
+        }
+        for (T item : items) {
+            Interval interval = getInterval.apply(item);
+            if (!scope.encloses(interval) || (root != null && !interval.start().startsWith(root))) {
+                throw token.createPrefixRefusal();
+            }
+        }
     }
 }

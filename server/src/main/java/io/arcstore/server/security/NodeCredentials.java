@@ -1,28 +1,94 @@
 package io.arcstore.server.security;
 
 import io.arcstore.client.ClientOptions;
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.TokenText;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.CredentialRequest;
+import io.arcstore.protocol.CredentialResponse;
+import io.arcstore.protocol.Response;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.security.cert.X509Certificate;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a node presents to its peers, and expects of them.
- *
- * @param tls null only if the whole cluster is on loopback
- */
-public record NodeCredentials(String rootToken, @Nullable ServerTls tls) {
+/** What a node presents to its peers, and expects of them. It is thread-safe, and can change while the node runs. */
+public final class NodeCredentials {
+    private final @Nullable ServerTls tls;
+    private final AtomicLong tokenRevocationCount = new AtomicLong();
+    private volatile List<String> rootTokens;
+
+    /**
+     * Creates the credentials that a node starts with.
+     *
+     * @param rootTokens the node presents the first, and accepts each
+     * @param tls null only if the whole cluster is on loopback
+     */
+    public NodeCredentials(List<String> rootTokens, @Nullable ServerTls tls) {
+        this.rootTokens = List.copyOf(rootTokens);
+        this.tls = tls;
+    }
+
+    /** Identifies a stage of a rotation. It is equal on all nodes that have loaded that stage. */
+    public static String computeFingerprint(
+            List<String> rootTokens, List<X509Certificate> authorities, @Nullable X500Principal issuer) {
+        List<String> signatures = authorities.stream()
+                .map(authority -> HexFormat.of().formatHex(authority.getSignature()))
+                .toList();
+        return TokenText.computeSha256(rootTokens + " " + signatures + " " + issuer);
+    }
+
+    public String getPresentedToken() {
+        return rootTokens.getFirst();
+    }
+
+    public @Nullable ServerTls findTls() {
+        return tls;
+    }
+
+    public synchronized void replaceRootTokens(List<String> newTokens) {
+        boolean isRevocation = !newTokens.containsAll(rootTokens);
+        rootTokens = List.copyOf(newTokens);
+        if (isRevocation) {
+            tokenRevocationCount.incrementAndGet();
+        }
+    }
+
+    /** Returns a number that increases after a root token or an authority has ceased to be accepted. */
+    public long getRevocationCount() {
+        return tokenRevocationCount.get() + (tls == null ? 0 : tls.getRevocationCount());
+    }
+
     public ClientOptions toClientOptions(List<String> seeds) {
-        return ClientOptions.of(seeds, rootToken).withCaFile(tls == null ? null : tls.caFile());
+        return ClientOptions.of(seeds, getPresentedToken()).withCaFile(tls == null ? null : tls.getCaFile());
+    }
+
+    /** Answers an authorized request. {@code topology} is null before the node belongs to a cluster. */
+    public Response answerRequest(CredentialRequest request, @Nullable Topology topology) {
+        try {
+            return switch (request) {
+                case CredentialRequest.ResolveToken resolve ->
+                    topology == null || topology.getEpoch() < resolve.minEpoch()
+                            ? Response.Refusal.of(
+                                    ErrorCode.UNAVAILABLE, "the node has not seen epoch " + resolve.minEpoch())
+                            : new CredentialResponse.Permissions(resolveToken(resolve.token(), topology));
+                case CredentialRequest.GetFingerprint _ -> new CredentialResponse.Fingerprint(getFingerprint());
+            };
+        } catch (ArcstoreException refusal) {
+            return Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage()));
+        }
     }
 
     /** Throws UNAUTHENTICATED unless the peer on {@code channel} has the root token and, with TLS, a node certificate. */
     public void authenticatePeer(String token, Channel channel) {
-        if (!TokenText.isEqual(token, rootToken)) {
+        if (!isRootToken(token)) {
             throw new ArcstoreException(ErrorCode.UNAUTHENTICATED, "the token is not the root token of this cluster");
         }
         if (tls != null) {
@@ -34,9 +100,22 @@ public record NodeCredentials(String rootToken, @Nullable ServerTls tls) {
         }
     }
 
-    /** Omits the token. */
-    @Override
-    public String toString() {
-        return "NodeCredentials[tls=" + tls + "]";
+    /** Like {@link TokenText#resolveToken}, for the root tokens too. */
+    AccessToken resolveToken(String text, @Nullable Topology topology) {
+        return isRootToken(text) ? AccessToken.ROOT : TokenText.resolveToken(text, topology);
+    }
+
+    private boolean isRootToken(String text) {
+        return rootTokens.stream().anyMatch(rootToken -> TokenText.isEqual(text, rootToken));
+    }
+
+    private String getFingerprint() {
+        TlsIdentity identity = tls == null ? null : tls.getIdentity();
+        return identity == null
+                ? computeFingerprint(rootTokens, List.of(), null)
+                : computeFingerprint(
+                        rootTokens,
+                        identity.authorities(),
+                        identity.certificate().getIssuerX500Principal());
     }
 }

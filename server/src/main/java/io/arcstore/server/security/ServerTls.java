@@ -1,42 +1,46 @@
 package io.arcstore.server.security;
 
-import io.arcstore.client.ClientTls;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
-import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * The TLS identity of a node or gateway, from a directory of three PEM files.
- *
- * @param acceptor for the connections that the process accepts
- * @param dialer for the connections that a node opens to its peers
- * @param expiry when the certificate ends
- */
-public record ServerTls(Path caFile, SslContext acceptor, SslContext dialer, Instant expiry) {
+/** The TLS directory of a node or gateway, which has three PEM files. It is thread-safe. */
+public final class ServerTls {
     public static final String CA_FILE = "ca.crt";
     public static final String CERTIFICATE_FILE = "tls.crt";
     public static final String KEY_FILE = "tls.key";
 
-    /** Clients and peers share the port of a node, so it asks for a certificate but requires one only of a peer. */
+    private static final Logger LOGGER = LoggerFactory.getLogger(ServerTls.class);
+
+    private final Path directory;
+    private final boolean isNode;
+    private final AtomicLong revocationCount = new AtomicLong();
+    private List<String> loadedFiles;
+    private volatile TlsIdentity identity;
+
+    private ServerTls(Path directory, boolean isNode) throws IOException {
+        this.directory = directory;
+        this.isNode = isNode;
+        this.loadedFiles = readFiles(directory);
+        this.identity = TlsIdentity.load(directory, isNode);
+    }
+
     public static ServerTls loadForNode(Path directory) throws IOException {
-        return load(directory, ClientAuth.OPTIONAL);
+        return new ServerTls(directory, true);
     }
 
     public static ServerTls loadForGateway(Path directory) throws IOException {
-        return load(directory, ClientAuth.NONE);
+        return new ServerTls(directory, false);
     }
 
     /** Throws unless {@code address} is a loopback address or the process has {@code tls}. */
@@ -49,34 +53,40 @@ public record ServerTls(Path caFile, SslContext acceptor, SslContext dialer, Ins
         }
     }
 
-    public static X509Certificate readCertificate(Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            X509Certificate certificate =
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-            certificate.checkValidity();
-            return certificate;
-        } catch (CertificateException failure) {
-            throw new IOException(file + " is not a currently valid certificate: " + failure.getMessage(), failure);
-        }
+    /** Returns the identity for a new connection. */
+    public TlsIdentity getIdentity() {
+        return identity;
     }
 
-    private static ServerTls load(Path directory, ClientAuth clientAuth) throws IOException {
-        Path caFile = directory.resolve(CA_FILE);
-        File certificateFile = directory.resolve(CERTIFICATE_FILE).toFile();
-        File keyFile = directory.resolve(KEY_FILE).toFile();
-        Instant expiry = readCertificate(certificateFile.toPath()).getNotAfter().toInstant();
-        try {
-            SslContext dialer = ClientTls.createBuilder(caFile)
-                    .keyManager(certificateFile, keyFile)
-                    .build();
-            SslContext acceptor = SslContextBuilder.forServer(certificateFile, keyFile)
-                    .trustManager(caFile.toFile())
-                    .clientAuth(clientAuth)
-                    .protocols(ClientTls.PROTOCOL)
-                    .build();
-            return new ServerTls(caFile, acceptor, dialer, expiry);
-        } catch (IllegalArgumentException failure) {
-            throw new IOException(failure.getMessage(), failure);
+    /** Loads the files if they have changed. If they are invalid, it throws and keeps the identity. */
+    public synchronized void reloadFiles() throws IOException {
+        List<String> files = readFiles(directory);
+        if (files.equals(loadedFiles)) {
+            return;
         }
+        TlsIdentity previous = identity;
+        identity = TlsIdentity.load(directory, isNode);
+        loadedFiles = files;
+        if (!identity.authorities().containsAll(previous.authorities())) {
+            revocationCount.incrementAndGet();
+        }
+        LOGGER.info("Loaded the changed certificates in {}", directory);
+    }
+
+    Path getCaFile() {
+        return directory.resolve(CA_FILE);
+    }
+
+    /** Returns how many reloads have removed an authority. */
+    long getRevocationCount() {
+        return revocationCount.get();
+    }
+
+    private static List<String> readFiles(Path directory) throws IOException {
+        List<String> files = new ArrayList<>();
+        for (String name : List.of(CA_FILE, CERTIFICATE_FILE, KEY_FILE)) {
+            files.add(Files.readString(directory.resolve(name), StandardCharsets.ISO_8859_1));
+        }
+        return files;
     }
 }

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.server.http.Endpoint;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,11 +33,11 @@ class HttpConnectionTest {
 
     @Test
     void everyApiRouteRefusesAMissingOrWrongToken() throws Exception {
-        List<Endpoint> endpoints = Gateway.createEndpoints(new ProcessMetrics(null)).stream()
+        List<Endpoint<ArcstoreClient>> endpoints = GatewayApplication.createEndpoints(new ProcessMetrics(null)).stream()
                 .filter(endpoint -> endpoint.path().startsWith("/v1/"))
                 .toList();
         assertThat(endpoints).isNotEmpty();
-        for (Endpoint endpoint : endpoints) {
+        for (Endpoint<ArcstoreClient> endpoint : endpoints) {
             String head = formatHead(endpoint.method() + " " + endpoint.path().replace(Endpoint.COORDINATE, "a/b"));
             assertThat(fixture.exchangeText(head.replace("Authorization", "X-Other")))
                     .startsWith("HTTP/1.1 401");

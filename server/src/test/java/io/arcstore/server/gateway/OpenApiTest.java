@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.server.http.Endpoint;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.http.HttpResponse;
@@ -52,7 +54,7 @@ class OpenApiTest {
                                 + operation.has("security") + operation.has("requestBody"));
                     }
                 }));
-        assertThat(Gateway.createEndpoints(new ProcessMetrics(null)))
+        assertThat(GatewayApplication.createEndpoints(new ProcessMetrics(null)))
                 .map(endpoint -> endpoint.method() + " " + endpoint.path() + endpoint.queryNames() + endpoint.isPublic()
                         + (endpoint.maxBodyBytes() > 0))
                 .containsExactlyInAnyOrderElementsOf(described);
@@ -60,7 +62,7 @@ class OpenApiTest {
 
     @Test
     void exampleRequestsGetTheDescribedResponses() throws Exception {
-        for (Endpoint endpoint : Gateway.createEndpoints(new ProcessMetrics(null))) {
+        for (Endpoint<ArcstoreClient> endpoint : GatewayApplication.createEndpoints(new ProcessMetrics(null))) {
             assertThat(sendExample(endpoint).statusCode()).as(endpoint.path()).isEqualTo(200);
         }
     }
@@ -85,7 +87,7 @@ class OpenApiTest {
     })
     void errorsHaveTheDescribedStatusAndBody(ErrorCode code, int status) throws Exception {
         fixture.completion = CompletableFuture.failedFuture(new ArcstoreException(code, "cause"));
-        for (Endpoint endpoint : Gateway.createEndpoints(new ProcessMetrics(null))) {
+        for (Endpoint<ArcstoreClient> endpoint : GatewayApplication.createEndpoints(new ProcessMetrics(null))) {
             if (endpoint.method().equals(HttpMethod.PATCH) || endpoint.path().equals("/v1/batch")) {
                 HttpResponse<String> response = sendExample(endpoint);
                 assertThat(response.statusCode()).isEqualTo(status);
@@ -103,7 +105,7 @@ class OpenApiTest {
     }
 
     /** Sends the example of {@code endpoint}, and checks the request and the response against the description. */
-    private HttpResponse<String> sendExample(Endpoint endpoint) throws Exception {
+    private HttpResponse<String> sendExample(Endpoint<ArcstoreClient> endpoint) throws Exception {
         String method = endpoint.method().name();
         JsonNode operation = description.get("paths").get(endpoint.path()).get(method.toLowerCase(Locale.ROOT));
         String body = "";

@@ -62,7 +62,7 @@ class PeerTransportTest {
                     address,
                     Path.of("unused"),
                     List.of(),
-                    new NodeCredentials(TestNode.TOKEN, null),
+                    new NodeCredentials(List.of(TestNode.TOKEN), null),
                     256 << 20);
             NodeNetwork network = new NodeNetwork(configuration, loop, (_, _, _) -> {});
             NodeEndpoint node = (NodeEndpoint) Proxy.newProxyInstance(

@@ -1,4 +1,4 @@
-package io.arcstore.server.gateway;
+package io.arcstore.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

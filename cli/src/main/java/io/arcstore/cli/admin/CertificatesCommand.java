@@ -1,6 +1,8 @@
-package io.arcstore.cli.security;
+package io.arcstore.cli.admin;
 
 import io.arcstore.cli.console.OutputOptions;
+import io.arcstore.cli.security.CertificateAuthority;
+import io.arcstore.cli.security.Secrets;
 import io.arcstore.server.security.ServerTls;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,10 +22,10 @@ import picocli.CommandLine.Spec;
 /** {@code arcstore certificates}. */
 @Command(
         name = "certificates",
-        description = "Create the TLS certificates of a cluster.",
+        description = "Create and rotate the TLS certificates and the root token.",
         synopsisSubcommandLabel = "COMMAND",
         mixinStandardHelpOptions = true,
-        subcommands = CertificatesCommand.Create.class)
+        subcommands = {CertificatesCommand.Create.class, RotationCommand.Rotate.class, RotationCommand.Check.class})
 public final class CertificatesCommand {
     @Command(
             name = "create",

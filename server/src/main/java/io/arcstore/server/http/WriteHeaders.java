@@ -1,4 +1,4 @@
-package io.arcstore.server.gateway;
+package io.arcstore.server.http;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
-/** Refuses the headers that narrow a write or change the meaning of its body, and that the gateway does not implement. */
+/** Refuses the headers that narrow a write or change the meaning of its body, and that the server does not implement. */
 final class WriteHeaders {
     private static final String MERGE_PATCH_TYPE = "application/merge-patch+json";
 

@@ -1,4 +1,4 @@
-package io.arcstore.server.gateway;
+package io.arcstore.server.http;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;

@@ -1,4 +1,4 @@
-package io.arcstore.server.gateway;
+package io.arcstore.server.http;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
@@ -68,7 +68,7 @@ final class LargeReplyBudget {
             if (!tryHoldPermits(neededCount, maxWait)) {
                 throw new ArcstoreException(
                         ErrorCode.OVERLOADED,
-                        "the gateway had no memory for a large response within " + maxWait.toMillis()
+                        "the server had no memory for a large response within " + maxWait.toMillis()
                                 + " ms; retry later");
             }
         }

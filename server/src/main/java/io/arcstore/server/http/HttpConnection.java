@@ -1,6 +1,5 @@
-package io.arcstore.server.gateway;
+package io.arcstore.server.http;
 
-import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.netty.channel.Channel;
@@ -20,6 +19,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -41,13 +41,14 @@ import org.slf4j.LoggerFactory;
  * is discarded, because most clients read the response only when they have sent everything.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int MAX_INLINE_BYTES = 64 << 10;
     private static final long MAX_DISCARDED_BYTES = 64L << 20;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
-    private final GatewayContext gateway;
+    private final HttpService<B> service;
+    private final HttpApplication<B> application;
     private final Channel channel;
     private final LargeReplyBudget.Reservation replyReservation;
 
@@ -59,26 +60,37 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private boolean isDispatching;
     private boolean keepsAlive;
+    private boolean hasLastRequest;
     private HttpVersion protocolVersion = HttpVersion.HTTP_1_1;
-    private @Nullable Upload upload;
+    private @Nullable Upload<B> upload;
     private long chargedBytes;
     private long discardedBytes;
     private int idleEventCount;
 
     /** An accepted request whose body is still arriving. */
-    private record Upload(ApiRequest request, ArcstoreClient client) {}
+    private record Upload<B>(Endpoint<B> endpoint, ApiRequest request, B backend) {}
 
-    HttpConnection(GatewayContext gateway, Channel channel) {
-        this.gateway = gateway;
+    HttpConnection(HttpService<B> service, Channel channel) {
+        this.application = service.application;
+        this.service = service;
         this.channel = channel;
-        this.replyReservation = gateway.largeReplyBudget().createReservation();
+        this.replyReservation = service.largeReplyBudget.createReservation();
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (hasLastRequest) {
+            ReferenceCountUtil.release(message);
+            return;
+        }
+        hasLastRequest = message instanceof LastHttpContent && !application.allowsKeepAlive();
         pendingInput.add(message);
         dispatchInput();
     }
+
+    /** Does not pass the event on, because a later handler would turn reading back on. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {}
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
@@ -86,7 +98,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             channelRead(context, event);
         } else if (event instanceof IdleStateEvent idle) {
             idleEventCount = idle.isFirst() ? 1 : idleEventCount + 1;
-            Duration stallTimeout = gateway.options().stallTimeout();
+            Duration stallTimeout = service.stallTimeout;
             if (upload != null) {
                 refuseTruncatedBody(upload, "no data arrived for " + stallTimeout.toMillis() + " ms");
             } else if (stallTimeout.multipliedBy(idleEventCount).compareTo(IDLE_TIMEOUT) >= 0
@@ -104,6 +116,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             upload = null;
             chargeBytes(-chargedBytes);
         }
+        context.fireChannelInactive();
     }
 
     @Override
@@ -160,7 +173,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         String path = target.rawPath();
         HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
         StringJoiner allowedMethods = new StringJoiner(", ");
-        for (Endpoint endpoint : gateway.endpoints()) {
+        for (Endpoint<B> endpoint : application.getEndpoints()) {
             if (endpoint.matchesPath(path)) {
                 if (endpoint.method().equals(method)) {
                     authenticateRequest(endpoint, head, target);
@@ -171,7 +184,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         refuseRequest(
                 allowedMethods.length() == 0
-                        ? Reply.ofError(ErrorCode.NOT_FOUND, "no route has the path " + path + "; see /openapi.json")
+                        ? Reply.ofError(
+                                ErrorCode.NOT_FOUND,
+                                "no route has the path " + path + "; " + application.describeRoutes())
                         : Reply.ofError(
                                         ErrorCode.INVALID_REQUEST,
                                         "method " + head.method() + " is not allowed; expected " + allowedMethods)
@@ -179,13 +194,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                                 .withHeader("Allow", allowedMethods.toString()));
     }
 
-    private void authenticateRequest(Endpoint endpoint, HttpRequest head, QueryStringDecoder target) {
-        CompletableFuture<ArcstoreClient> authentication = endpoint.isPublic()
-                ? CompletableFuture.completedFuture(gateway.ownClient())
-                : gateway.authenticator().authenticate(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    private void authenticateRequest(Endpoint<B> endpoint, HttpRequest head, QueryStringDecoder target) {
+        CompletableFuture<B> authentication = endpoint.isPublic()
+                ? CompletableFuture.completedFuture(application.getPublicBackend())
+                : application.authenticate(
+                        head.headers().get(HttpHeaderNames.AUTHORIZATION),
+                        channel.pipeline().get(SslHandler.class) != null);
         isSuspended = true;
         authentication
-                .thenApply(client -> new Upload(new ApiRequest(endpoint, head, target), client))
+                .thenApply(backend -> new Upload<>(endpoint, new ApiRequest(endpoint, head, target), backend))
                 .whenCompleteAsync(
                         (accepted, failure) -> {
                             if (failure == null) {
@@ -197,7 +214,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                         this::runOnEventLoop);
     }
 
-    private void startUpload(Upload accepted, HttpRequest head) {
+    private void startUpload(Upload<B> accepted, HttpRequest head) {
         upload = accepted;
         keepsAlive = HttpUtil.isKeepAlive(head);
         if (HttpUtil.is100ContinueExpected(head)) {
@@ -207,7 +224,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void receiveContent(HttpContent content) {
-        Upload current = upload;
+        Upload<B> current = upload;
         int byteCount = content.content().readableBytes();
         if (current == null) {
             discardedBytes += byteCount;
@@ -219,11 +236,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ApiRequest request = current.request();
         // The last quarter is for small requests, so that large uploads cannot get them refused.
         boolean isSmall = request.getBodyLength() + byteCount <= MAX_INLINE_BYTES;
-        long limitBytes = gateway.options().maxBufferedBytes() * (isSmall ? 4 : 3) / 4;
-        if (chargeBytes(byteCount) > limitBytes && !request.getEndpoint().isPublic()) {
+        long limitBytes = service.maxBufferedBytes * (isSmall ? 4 : 3) / 4;
+        if (chargeBytes(byteCount) > limitBytes && !current.endpoint().isPublic()) {
             throw new ArcstoreException(
                     ErrorCode.OVERLOADED,
-                    "the gateway buffers more than " + limitBytes + " bytes of requests and responses; retry later");
+                    "the server buffers more than " + limitBytes + " bytes of requests and responses; retry later");
         }
         request.appendBody(content.content());
         if (content instanceof LastHttpContent) {
@@ -232,20 +249,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private CompletableFuture<Reply> handleRequest(Upload complete) {
+    private CompletableFuture<Reply> handleRequest(Upload<B> complete) {
         long startNanos = System.nanoTime();
-        Endpoint endpoint = complete.request().getEndpoint();
+        Endpoint<B> endpoint = complete.endpoint();
         Supplier<CompletableFuture<Reply>> handler =
-                () -> endpoint.handler().handleRequest(complete.client(), complete.request());
+                () -> endpoint.handler().handleRequest(complete.backend(), complete.request());
         return (endpoint.isWrite() || endpoint.isPublic() ? handler.get() : replyReservation.runRead(handler))
                 .whenComplete((_, _) -> {
                     if (!endpoint.isPublic()) {
-                        gateway.metrics().recordDuration(endpoint.isWrite(), startNanos);
+                        application.onHandled(endpoint, startNanos);
                     }
                 });
     }
 
-    private void refuseTruncatedBody(Upload truncated, String cause) {
+    private void refuseTruncatedBody(Upload<B> truncated, String cause) {
         keepsAlive = false;
         refuseRequest(Reply.ofError(
                 ErrorCode.INVALID_REQUEST,
@@ -259,7 +276,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void sendReply(CompletableFuture<Reply> pendingReply) {
         upload = null;
         isSuspended = true;
-        gateway.activeRequestCount().incrementAndGet();
+        service.activeRequestCount.incrementAndGet();
         pendingReply
                 .thenCompose(reply ->
                         CompletableFuture.supplyAsync(reply::renderResponse, selectExecutor(reply.estimatedBytes())))
@@ -269,9 +286,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void writeResponse(FullHttpResponse response) {
         if (response.status().code() >= HttpResponseStatus.BAD_REQUEST.code()) {
-            gateway.metrics().countError(response.status().codeAsText().toString());
+            application.onErrorResponse(response.status());
         }
-        boolean isLast = !keepsAlive || !channel.parent().isOpen();
+        boolean isLast = !keepsAlive
+                || !application.allowsKeepAlive()
+                || !channel.parent().isOpen();
         if (isLast || !protocolVersion.isKeepAliveDefault()) {
             response.headers().set("Connection", isLast ? "close" : "keep-alive");
         }
@@ -279,11 +298,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(response).addListener(write -> {
             chargeBytes(-chargedBytes);
             replyReservation.release();
-            gateway.activeRequestCount().decrementAndGet();
+            service.activeRequestCount.decrementAndGet();
             if (!write.isSuccess()) {
                 channel.close();
             } else if (isLast) {
-                LingeringClose.start(channel, gateway.options().stallTimeout());
+                LingeringClose.start(channel, service.stallTimeout);
             } else {
                 resumeInput();
             }
@@ -298,11 +317,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Returns the bytes that all connections buffer afterwards. */
     private long chargeBytes(long byteCount) {
         chargedBytes += byteCount;
-        return gateway.bufferedBytes().addAndGet(byteCount);
+        return service.bufferedBytes.addAndGet(byteCount);
     }
 
     private Executor selectExecutor(long byteCount) {
-        return byteCount > MAX_INLINE_BYTES ? gateway.workers() : this::runOnEventLoop;
+        return byteCount > MAX_INLINE_BYTES ? service.workers : this::runOnEventLoop;
     }
 
     private void runOnEventLoop(Runnable task) {

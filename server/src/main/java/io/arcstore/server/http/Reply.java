@@ -1,4 +1,4 @@
-package io.arcstore.server.gateway;
+package io.arcstore.server.http;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
@@ -23,26 +23,26 @@ import org.slf4j.LoggerFactory;
  *
  * @param estimatedBytes decides whether an event loop or a worker thread renders the body
  */
-record Reply(
+public record Reply(
         HttpResponseStatus status,
         String contentType,
         Map<String, String> headers,
         long estimatedBytes,
         Supplier<ByteBuf> body) {
-    static final String JSON_TYPE = "application/json";
+    public static final String JSON_TYPE = "application/json";
 
     private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
 
-    static Reply ofBytes(String contentType, byte[] bytes) {
+    public static Reply ofBytes(String contentType, byte[] bytes) {
         return new Reply(
                 HttpResponseStatus.OK, contentType, Map.of(), bytes.length, () -> Unpooled.wrappedBuffer(bytes));
     }
 
-    static Reply ofJson(Consumer<JsonWriter> fields) {
+    public static Reply ofJson(Consumer<JsonWriter> fields) {
         return ofJson(64, fields);
     }
 
-    static Reply ofJson(long estimatedBytes, Consumer<JsonWriter> fields) {
+    public static Reply ofJson(long estimatedBytes, Consumer<JsonWriter> fields) {
         return new Reply(HttpResponseStatus.OK, JSON_TYPE, Map.of(), estimatedBytes, () -> {
             ByteBuf output = Unpooled.buffer(Math.toIntExact(estimatedBytes));
             JsonWriter.writeObject(new ByteBufOutputStream(output), fields);
@@ -50,7 +50,7 @@ record Reply(
         });
     }
 
-    static Reply ofError(ErrorCode code, String message) {
+    public static Reply ofError(ErrorCode code, String message) {
         Reply reply = ofJson(writer -> writer.addString("error", code.name()).addString("message", message))
                 .withStatus(getStatus(code));
         return switch (code) {
@@ -61,7 +61,7 @@ record Reply(
     }
 
     /** A failure other than an {@link ArcstoreException} is a defect, after which a write may have been applied. */
-    static Reply ofFailure(Throwable failure) {
+    public static Reply ofFailure(Throwable failure) {
         if (unwrapFailure(failure) instanceof ArcstoreException refusal) {
             Reply reply = ofError(refusal.getCode(), String.valueOf(refusal.getMessage()));
             return refusal instanceof UnsupportedMediaException
@@ -69,18 +69,18 @@ record Reply(
                     : reply;
         }
         LOG.error("A request failed with an unexpected exception; report this stack trace as a bug", failure);
-        return ofError(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the log of the gateway");
+        return ofError(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the log of the server");
     }
 
-    static Throwable unwrapFailure(Throwable failure) {
+    public static Throwable unwrapFailure(Throwable failure) {
         return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
-    Reply withStatus(HttpResponseStatus newStatus) {
+    public Reply withStatus(HttpResponseStatus newStatus) {
         return new Reply(newStatus, contentType, headers, estimatedBytes, body);
     }
 
-    Reply withHeader(String name, String value) {
+    public Reply withHeader(String name, String value) {
         Map<String, String> newHeaders = new LinkedHashMap<>(headers);
         newHeaders.put(name, value);
         return new Reply(status, contentType, newHeaders, estimatedBytes, body);

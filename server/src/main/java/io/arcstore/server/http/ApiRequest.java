@@ -1,4 +1,4 @@
-package io.arcstore.server.gateway;
+package io.arcstore.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,8 +18,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A request to an {@link Endpoint}. It receives its body in parts, and is complete when a handler sees it. */
-final class ApiRequest {
-    private final Endpoint endpoint;
+public final class ApiRequest {
+    private final Endpoint<?> endpoint;
     private final HttpHeaders headers;
     private final QueryStringDecoder target;
     private final int maxBodyBytes;
@@ -27,7 +27,7 @@ final class ApiRequest {
     private int bodyLength;
 
     /** Refuses an unknown or repeated query parameter, a {@code Content-Length} above the limit, and unsafe headers. */
-    ApiRequest(Endpoint endpoint, HttpRequest head, QueryStringDecoder target) {
+    ApiRequest(Endpoint<?> endpoint, HttpRequest head, QueryStringDecoder target) {
         this.endpoint = endpoint;
         this.headers = head.headers();
         this.target = target;
@@ -38,10 +38,6 @@ final class ApiRequest {
         if (endpoint.isWrite()) {
             WriteHeaders.validate(head);
         }
-    }
-
-    Endpoint getEndpoint() {
-        return endpoint;
     }
 
     void appendBody(ByteBuf part) {
@@ -58,13 +54,12 @@ final class ApiRequest {
         return bodyLength;
     }
 
-    byte[] getBody() {
+    public byte[] getBody() {
         return body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
     }
 
     /** Returns the values of the header {@code name}, joined by commas as HTTP defines for a repeated header. */
-    @Nullable
-    String findHeader(String name) {
+    public @Nullable String findHeader(String name) {
         return headers.contains(name) ? String.join(", ", headers.getAll(name)) : null;
     }
 
@@ -74,7 +69,7 @@ final class ApiRequest {
         return values == null ? null : values.getFirst();
     }
 
-    boolean getQueryFlag(String name) {
+    public boolean getQueryFlag(String name) {
         return switch (findQueryValue(name)) {
             case null -> false;
             case "false" -> false;
@@ -89,7 +84,7 @@ final class ApiRequest {
      * Decodes the coordinate in the path, in which {@code %2F} is a separator too. Library decoders replace invalid UTF-8,
      * which would merge distinct paths.
      */
-    String getCoordinate() {
+    public String getCoordinate() {
         String encoded = target.rawPath().substring(endpoint.getCoordinateOffset());
         ByteBuffer bytes = ByteBuffer.allocate(encoded.length());
         for (int index = 0; index < encoded.length(); ) {

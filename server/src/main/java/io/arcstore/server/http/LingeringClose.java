@@ -1,4 +1,4 @@
-package io.arcstore.server.gateway;
+package io.arcstore.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,0 +1,62 @@
+package io.arcstore.cli.gateway;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.client.options.ClusterOptions;
+import io.arcstore.server.gateway.Gateway;
+import io.arcstore.server.gateway.GatewayOptions;
+import io.arcstore.server.security.CredentialReloader;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Owns the client of a gateway, and replaces it when the token in its file changes. */
+final class ReloadingClient implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReloadingClient.class);
+
+    /** Lets the requests that began with the previous token finish. */
+    private static final long OLD_CLIENT_RETENTION_SECONDS = 300;
+
+    private final ClusterOptions cluster;
+    private final int ioThreadCount;
+    private ArcstoreClient client;
+    private String token;
+
+    ReloadingClient(ClusterOptions cluster, int ioThreadCount) throws IOException {
+        ClientOptions options = cluster.toClientOptions().withIoThreadCount(ioThreadCount);
+        this.cluster = cluster;
+        this.ioThreadCount = ioThreadCount;
+        this.client = ArcstoreClient.open(options);
+        this.token = options.token();
+    }
+
+    synchronized Gateway startGateway(GatewayOptions options) throws IOException {
+        Gateway gateway = new Gateway(options, client, token);
+        if (cluster.isRereadable()) {
+            CredentialReloader.startPolling(() -> reloadToken(gateway));
+        }
+        return gateway;
+    }
+
+    @Override
+    public synchronized void close() {
+        client.close();
+    }
+
+    /** Switches to a changed token once a node has accepted it. */
+    private synchronized void reloadToken(Gateway gateway) throws IOException {
+        ClientOptions options = cluster.toClientOptions().withIoThreadCount(ioThreadCount);
+        if (options.token().equals(token)) {
+            return;
+        }
+        ArcstoreClient previous = client;
+        client = ArcstoreClient.connect(options);
+        token = options.token();
+        gateway.replaceClient(client, token);
+        CompletableFuture.delayedExecutor(OLD_CLIENT_RETENTION_SECONDS, TimeUnit.SECONDS)
+                .execute(previous::close);
+        LOG.info("The gateway uses its new token");
+    }
+}

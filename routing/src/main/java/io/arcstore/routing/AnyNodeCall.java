@@ -1,0 +1,88 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Asks the given peers in turn, and then again, until one supplies a result. It does not wait long for any of them. */
+abstract class AnyNodeCall extends Call {
+    private static final long NEXT_PEER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final String subject;
+    private final List<Peer> peers;
+    private final Consumer<ArcstoreException> onFailure;
+    private int nextIndex;
+    private long nextAttemptNanos;
+    private String lastProblem = "";
+
+    /** {@code subject} names the result in an error message. */
+    AnyNodeCall(
+            Dispatcher dispatcher,
+            String subject,
+            List<Peer> peers,
+            long timeoutNanos,
+            Consumer<ArcstoreException> onFailure) {
+        super(dispatcher, timeoutNanos);
+        this.subject = subject;
+        this.peers = peers;
+        this.onFailure = onFailure;
+    }
+
+    abstract Request createRequest();
+
+    /** Handles a response that is not a refusal. It either finishes the call or calls {@link #skipPeer}. */
+    abstract void onResult(Peer peer, Response response);
+
+    @Override
+    final long advance(long nowNanos) {
+        if (nowNanos >= nextAttemptNanos && !peers.isEmpty()) {
+            Peer peer = peers.get(nextIndex);
+            nextIndex = (nextIndex + 1) % peers.size();
+            nextAttemptNanos = nowNanos + NEXT_PEER_DELAY_NANOS;
+            Attempt pending = findPendingAttempt(peer);
+            if (pending == null || nowNanos - pending.sentNanos >= (deadlineNanos - startNanos) / 3) {
+                dispatcher.send(this, peer, createRequest(), null, nowNanos);
+            }
+        }
+        return nextAttemptNanos;
+    }
+
+    @Override
+    final void onResponse(Attempt attempt, Response response, long nowNanos) {
+        if (!(response instanceof Response.Refusal refusal)) {
+            onResult(attempt.peer, response);
+        } else if (refusal.code() == ErrorCode.UNAUTHENTICATED || refusal.code() == ErrorCode.FORBIDDEN) {
+            fail(refusal.code(), attempt.peer + ": " + refusal.message());
+        } else {
+            skipPeer(attempt.peer + ": " + refusal.message());
+        }
+    }
+
+    @Override
+    final void onFailure(Attempt attempt, boolean mayHaveArrived) {
+        skipPeer(attempt.peer.describeFailure(mayHaveArrived));
+    }
+
+    @Override
+    final void onAbort(String cause) {
+        fail(
+                ErrorCode.UNAVAILABLE,
+                "the cluster is stopped or unreachable: no node supplied " + subject + " " + cause + lastProblem);
+    }
+
+    final void skipPeer(String problem) {
+        lastProblem = "; " + problem;
+        if (nextIndex != 0) {
+            nextAttemptNanos = 0;
+        }
+    }
+
+    private void fail(ErrorCode code, String message) {
+        dispatcher.finish(this);
+        onFailure.accept(new ArcstoreException(code, message));
+    }
+}

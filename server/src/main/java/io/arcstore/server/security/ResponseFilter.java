@@ -1,0 +1,50 @@
+package io.arcstore.server.security;
+
+import io.arcstore.model.ClusterState;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.protocol.Response;
+import org.jspecify.annotations.Nullable;
+
+/** Removes what a client without the admin role may not learn: the tokens and, if it has a scope, other coordinates. */
+final class ResponseFilter {
+    private ResponseFilter() {}
+
+    static Response redactResponse(Response response, @Nullable PrefixScope scope) {
+        if (response instanceof Response.TopologyResult result) {
+            return new Response.TopologyResult(redactDelta(result.delta(), scope));
+        }
+        if (scope != null
+                && response instanceof Response.Refusal refusal
+                && !refusal.routes().isEmpty()) {
+            return new Response.Refusal(
+                    refusal.code(),
+                    refusal.message(),
+                    refusal.isFinal(),
+                    refusal.topologyEpoch(),
+                    refusal.appliedIndex(),
+                    refusal.leaderHint(),
+                    refusal.routes().stream()
+                            .map(scope::redactArc)
+                            .filter(arc -> !arc.isHidden())
+                            .toList());
+        }
+        return response;
+    }
+
+    private static TopologyDelta redactDelta(TopologyDelta delta, @Nullable PrefixScope scope) {
+        ClusterState cluster = delta.cluster();
+        if (cluster != null) {
+            cluster = cluster.redactForClient(scope == null ? cluster.settings().rootDepths() : scope.getRootDepths());
+        }
+        return new TopologyDelta(
+                delta.clusterId(),
+                delta.baseEpoch(),
+                delta.epoch(),
+                cluster,
+                scope == null
+                        ? delta.placements()
+                        : delta.placements().stream()
+                                .map(scope::redactPlacement)
+                                .toList());
+    }
+}
