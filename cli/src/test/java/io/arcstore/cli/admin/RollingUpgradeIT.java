@@ -125,8 +125,6 @@ class RollingUpgradeIT {
             isLoadStopped = true;
             assertThat(pageCount.join()).isPositive();
             traffic.stopAndVerify();
-            System.out.printf(
-                    "%d writes, and %d pages through each gateway%n", traffic.getWriteCount(), pageCount.join());
         }
         ClusterStatus status = client.getStatus();
         assertThat(status.isUpgradePending()).isFalse();

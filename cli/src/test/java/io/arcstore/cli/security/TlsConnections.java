@@ -44,7 +44,8 @@ final class TlsConnections {
     static boolean isPeerAccepted(Socket socket, String token) throws IOException {
         try {
             ByteBuf hello = Unpooled.buffer();
-            Frames.writeHello(new Hello.Peer(token, "test", "127.0.0.1:" + socket.getLocalPort(), "n1", true), hello);
+            Frames.writeHello(
+                    new Hello.Peer(token, "test", "127.0.0.1:" + socket.getLocalPort(), "n1", true, 0), hello);
             hello.readBytes(socket.getOutputStream(), hello.readableBytes());
             DataInputStream input = new DataInputStream(socket.getInputStream());
             return Frames.HELLO_REPLY.decode(input.readNBytes(input.readInt())) instanceof HelloReply.Accepted;

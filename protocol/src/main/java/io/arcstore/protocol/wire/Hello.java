@@ -33,10 +33,6 @@ public sealed interface Hello {
             boolean isBulk,
             @OptionalField(1) int requiredVersion)
             implements Hello {
-        public Peer(String token, String nodeId, String address, String targetNodeId, boolean isBulk) {
-            this(token, nodeId, address, targetNodeId, isBulk, 0);
-        }
-
         @Override
         public String toString() {
             return "Hello.Peer[" + nodeId + " at " + address + " to " + targetNodeId + "]";
