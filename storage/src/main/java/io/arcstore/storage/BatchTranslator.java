@@ -1,6 +1,7 @@
 package io.arcstore.storage;
 
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
@@ -17,6 +18,7 @@ import io.arcstore.node.port.StoreOperation.UntrackUsage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +36,12 @@ final class BatchTranslator {
     /** An interval with more documents than this is deleted by a range tombstone. */
     static final int MAX_POINT_DELETES_PER_INTERVAL = 1024;
 
+    /** Once the point deletes of a batch's intervals take this much heap, further intervals get range tombstones. */
+    private static final long MAX_EXPANDED_BYTES = 8 << 20;
+
+    /** The heap of a point delete, apart from its position and its key. */
+    private static final int POINT_DELETE_OVERHEAD_BYTES = 200;
+
     private static final int ABSENT = -1;
 
     private final RocksDatabase database;
@@ -45,8 +53,9 @@ final class BatchTranslator {
     private final EmptyIntervalTracker emptyIntervalTracker;
     private final WriteBatch target;
     private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
-    private final List<DeleteInterval> rangeDeletions = new ArrayList<>();
+    private final Map<Integer, IntervalSet> rangeDeletionsByLane = new HashMap<>();
     private final List<UncountedChange> uncountedChanges = new ArrayList<>();
+    private long expandedBytes;
 
     /** The first change of a document in this batch, whose usage depends on the stored size. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -164,12 +173,8 @@ final class BatchTranslator {
     }
 
     private boolean isRangeDeleted(int lane, Position position) {
-        for (DeleteInterval deletion : rangeDeletions) {
-            if (deletion.lane() == lane && deletion.interval().contains(position)) {
-                return true;
-            }
-        }
-        return false;
+        IntervalSet deleted = rangeDeletionsByLane.get(lane);
+        return deleted != null && deleted.findContaining(position) != null;
     }
 
     private void deleteInterval(DeleteInterval deletion) throws RocksDBException {
@@ -190,7 +195,7 @@ final class BatchTranslator {
             enclosedChanges.clear();
             sizeReader.getCache().clear();
             target.deleteRange(startKey, endKey);
-            rangeDeletions.add(deletion);
+            rangeDeletionsByLane.computeIfAbsent(lane, _ -> new IntervalSet()).add(interval);
             countChanges();
             usage.recordRangeDeletion(deletion.arcId(), lane, interval);
             reclaimer.recordRangeDeletion(range, !usage.isTracked(deletion.arcId()));
@@ -203,6 +208,7 @@ final class BatchTranslator {
             Change change = new Change(position, null);
             byte[] key = RecordCodec.encodeKey(lane, position);
             changes.put(key, change);
+            expandedBytes += 2L * key.length + POINT_DELETE_OVERHEAD_BYTES;
             var _ = sizeReader.getCache().replaceSize(key, ABSENT);
             recordUsage(deletion.arcId(), lane, change, byteCount);
         });
@@ -210,16 +216,17 @@ final class BatchTranslator {
 
     /** Returns the sizes of the documents before this batch, or null if they are unreadable or too many for point deletes. */
     private @Nullable Map<Position, Integer> readByteCounts(KeyRange range) {
+        int maxCount = expandedBytes < MAX_EXPANDED_BYTES ? MAX_POINT_DELETES_PER_INTERVAL : 0;
         Map<Position, Integer> byteCounts = new TreeMap<>();
         try (RocksCursor cursor = new RocksCursor(database, readOptions, range, false, null)) {
             Position position;
-            while (byteCounts.size() <= MAX_POINT_DELETES_PER_INTERVAL && (position = cursor.advance()) != null) {
+            while (byteCounts.size() <= maxCount && (position = cursor.advance()) != null) {
                 byteCounts.put(position, cursor.getByteCount());
             }
         } catch (DamagedDataException _) {
             return null;
         }
-        return byteCounts.size() > MAX_POINT_DELETES_PER_INTERVAL ? null : byteCounts;
+        return byteCounts.size() > maxCount ? null : byteCounts;
     }
 
     private static byte[] encodeMetadataKey(byte[] key) {

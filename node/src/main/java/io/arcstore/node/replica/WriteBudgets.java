@@ -46,10 +46,11 @@ public final class WriteBudgets {
         return runs;
     }
 
-    /** Returns whether the leader {@code replica} may propose {@code write} now. */
+    /** Returns whether the leader {@code replica} may propose {@code write} now. The limit of requests bounds the small ones. */
     public boolean admitWrite(ArcReplica replica, Request.Write write) {
         long byteCount = Mutation.countBytes(write.mutations());
-        return (!write.isCrossArc() || canBeginTransaction(byteCount)) && admitEntries(replica, byteCount);
+        return byteCount <= GUARANTEED_ARC_BYTES
+                || ((!write.isCrossArc() || canBeginLargeTransaction()) && admitEntries(replica, byteCount));
     }
 
     /** Returns whether the log of {@code replica} may grow by {@code byteCount} bytes now. */
@@ -69,11 +70,8 @@ public final class WriteBudgets {
         return isAdmitted;
     }
 
-    /** Returns whether a cross-arc write of {@code byteCount} bytes may begin. Its arcs hold it until all have finished it. */
-    private boolean canBeginTransaction(long byteCount) {
-        if (byteCount <= GUARANTEED_ARC_BYTES) {
-            return true;
-        }
+    /** The arcs of a transaction hold its mutations until all of them have finished it. */
+    private boolean canBeginLargeTransaction() {
         long openBytes = replicas.stream()
                 .map(ArcReplica::findMachine)
                 .mapToLong(machine ->
