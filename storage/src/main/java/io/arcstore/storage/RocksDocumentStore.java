@@ -30,7 +30,9 @@ import org.rocksdb.RocksDBException;
  */
 public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     /** Cold reads wait for the disk, so there are more readers than cores. Idle threads exit. */
-    private static final int READER_THREAD_COUNT = 8;
+    private static final int MAX_READER_COUNT = 8;
+    /** Leaves one for small reads beside a large read and a large write. */
+    private static final int MIN_READER_COUNT = 3;
 
     private final RocksDatabase database;
     private final DataDisk disk;
@@ -60,7 +62,11 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         usage = new UsageTable(database);
         reclaimer = new SpaceReclaimer(database, disk, schedule, dispatcher);
         spaceMonitor = new StoreSpaceMonitor(database, disk, usage, reclaimer, dispatcher);
-        readers = new WorkerPool("arcstore-reader", READER_THREAD_COUNT, dispatcher, database.getAccessLock());
+        readers = new WorkerPool(
+                "arcstore-reader",
+                database.options().limitThreadCount(MIN_READER_COUNT, MAX_READER_COUNT),
+                dispatcher,
+                database.getAccessLock());
         bulkReader = new WorkerPool("arcstore-bulk-reader", 1, dispatcher, database.getAccessLock());
         flusher = new WorkerPool("arcstore-flusher", 1, dispatcher);
         copier = new WorkerPool("arcstore-file-copier", 1, dispatcher);

@@ -36,8 +36,10 @@ final class RocksOptions implements AutoCloseable {
     static final int MAX_MEMTABLE_COUNT = 3;
     /** Never reached, because {@link StoreSpaceMonitor#awaitFreeMemtable} stops the writer first. */
     private static final int STALL_MEMTABLE_COUNT = 16;
-    /** One flush and three compactions. */
-    private static final int BACKGROUND_JOB_COUNT = 4;
+
+    private static final int MAX_COMPACTION_COUNT = 3;
+    /** A cursor, a lookup or a compaction holds blocks outside the budget, each of which can be a whole document. */
+    private static final long BUDGET_BYTES_PER_THREAD = 64 << 20;
     /** The size of level 0 at which it is compacted, and the largest target size of the level below it. */
     private static final int MEMTABLES_PER_TOP_LEVEL = 4;
     /** Every read examines the range tombstones of the memtable. */
@@ -46,6 +48,7 @@ final class RocksOptions implements AutoCloseable {
     private static final int TOMBSTONE_WINDOW_ENTRIES = 4096;
 
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
+    private final long memoryBudgetBytes;
     private final long memtableBytes;
     private final long fileBytes;
     private final long maxCompactionBytes;
@@ -56,6 +59,7 @@ final class RocksOptions implements AutoCloseable {
             throw new IllegalArgumentException(
                     "memoryBudgetBytes is " + memoryBudgetBytes + "; expected at least " + MIN_MEMORY_BUDGET_BYTES);
         }
+        this.memoryBudgetBytes = memoryBudgetBytes;
         memtableBytes = Math.min(memoryBudgetBytes / 4, Math.clamp(diskBytes / 256, 1 << 20, MAX_MEMTABLE_BYTES));
         fileBytes = Math.min(memoryBudgetBytes / 2, Math.clamp(diskBytes / 1024, 256 << 10, 64 << 20));
         maxCompactionBytes = Math.clamp(diskBytes / 64, 16 * fileBytes, 25 * fileBytes);
@@ -68,6 +72,16 @@ final class RocksOptions implements AutoCloseable {
     long getCompactionBytes(TableStatistics tables) {
         long topLevelBytes = Math.max(tables.topLevelBytes(), 2 * MEMTABLES_PER_TOP_LEVEL * memtableBytes);
         return Math.min(tables.fileBytes(), topLevelBytes + 2 * maxCompactionBytes);
+    }
+
+    /** Returns how many threads of one kind may read tables at once. */
+    int limitThreadCount(int minCount, int maxCount) {
+        return (int) Math.min(maxCount, minCount + memoryBudgetBytes / BUDGET_BYTES_PER_THREAD);
+    }
+
+    /** Returns the limit of all memtables together. One batch can make a memtable several times its nominal size. */
+    long getMaxMemtableTotalBytes() {
+        return memoryBudgetBytes * 3 / 4;
     }
 
     DBOptions createDatabaseOptions(boolean isCreationAllowed) {
@@ -83,7 +97,7 @@ final class RocksOptions implements AutoCloseable {
                 .setWriteBufferManager(registerObject(new WriteBufferManager(3 * memtableBytes, blockCache)))
                 .setAllowConcurrentMemtableWrite(false)
                 .setAvoidUnnecessaryBlockingIO(true)
-                .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
+                .setMaxBackgroundJobs(1 + limitThreadCount(1, MAX_COMPACTION_COUNT))
                 .setMaxFileOpeningThreads(2)
                 // Spreads the writeback of a new file, which would otherwise delay the syncs of the log.
                 .setBytesPerSync(1 << 20)

@@ -50,7 +50,8 @@ final class SizeReader implements AutoCloseable {
     /** Returns the length of the latest value of each of the ascending keys, or a negative number if it is absent or {@link #UNREADABLE}. */
     int[] readValueLengths(List<byte[]> keys) {
         int[] lengths = new int[keys.size()];
-        int threadCount = Math.min(keys.size() / MIN_KEYS_PER_THREAD, MAX_THREAD_COUNT);
+        int threadCount =
+                Math.min(keys.size() / MIN_KEYS_PER_THREAD, database.options().limitThreadCount(2, MAX_THREAD_COUNT));
         if (threadCount <= 1) {
             readSlice(keys, 0, keys.size(), lengths);
             return lengths;

@@ -50,10 +50,16 @@ final class StoreSpaceMonitor implements AutoCloseable {
     }
 
     /**
-     * Blocks the writer while all memtables are full. Inside RocksDB it would also block the request that repeats a failed
+     * Blocks the writer while all memtables are full, or a flush can make room for {@code batchBytes}. Inside RocksDB it would also block the request that repeats a failed
      * flush.
      */
-    void awaitFreeMemtable() throws RocksDBException {
+    void awaitFreeMemtable(long batchBytes) throws RocksDBException {
+        long maxBytes = database.options().getMaxMemtableTotalBytes() - batchBytes;
+        while (!dispatcher.isStopped()
+                && database.rocks().getLongProperty("rocksdb.num-immutable-mem-table") > 0
+                && database.rocks().getLongProperty("rocksdb.cur-size-all-mem-tables") > maxBytes) {
+            LockSupport.parkNanos(FLUSH_POLL_NANOS);
+        }
         for (ColumnFamilyHandle family : List.of(database.documents(), database.metadata())) {
             while (!dispatcher.isStopped()
                     && database.rocks().getLongProperty(family, "rocksdb.num-immutable-mem-table")

@@ -25,8 +25,8 @@ final class StoreWriter implements AutoCloseable {
     private final EmptyIntervalTracker emptyIntervalTracker = new EmptyIntervalTracker();
     private final Lock writeLock = new ReentrantLock(true);
     private final WorkerPool thread;
-    /** Reused, so that its native buffer is allocated once. */
-    private final WriteBatch writeBatch = new WriteBatch();
+    /** Reused, so that its native buffer is allocated once, unless a batch is larger than its share of the memory. */
+    private WriteBatch writeBatch = new WriteBatch();
 
     private volatile State latestState;
 
@@ -162,6 +162,12 @@ final class StoreWriter implements AutoCloseable {
     }
 
     private void applyBatch(List<StoreOperation> operations, long batchCount) throws RocksDBException {
+        long batchBytes = estimateBatchBytes(operations);
+        spaceMonitor.awaitFreeMemtable(batchBytes);
+        boolean isOversized = batchBytes > database.options().getMaxMemtableTotalBytes() / 16;
+        if (isOversized) {
+            replaceWriteBatch(Math.toIntExact(2 * batchBytes));
+        }
         new BatchTranslator(
                         database,
                         latestState.snapshot().getReadOptions(),
@@ -172,9 +178,12 @@ final class StoreWriter implements AutoCloseable {
                         emptyIntervalTracker,
                         writeBatch)
                 .translateBatch(operations);
-        spaceMonitor.awaitFreeMemtable();
+
         database.writeBatch(writeBatch);
         writeBatch.clear();
+        if (isOversized) {
+            replaceWriteBatch(0);
+        }
         publishState(batchCount);
         publishUsage();
         reclaimer.startReclamation();
@@ -189,6 +198,20 @@ final class StoreWriter implements AutoCloseable {
     private void publishUsage() {
         usage.forEachChange(reclaimer::recordUsage);
         usage.publishChanges((arcId, counter) -> measurer.startMeasurement(arcId, counter, captureBulkSnapshot()));
+    }
+
+    /** Only the part of {@code capacityBytes} that is written becomes resident, whereas growing would copy the buffer. */
+    private void replaceWriteBatch(int capacityBytes) {
+        writeBatch.close();
+        writeBatch = new WriteBatch(capacityBytes);
+    }
+
+    private static long estimateBatchBytes(List<StoreOperation> operations) {
+        return operations.stream()
+                .mapToLong(operation -> operation instanceof StoreOperation.PutDocument put
+                        ? put.document().getByteCount()
+                        : 0)
+                .sum();
     }
 
     private SharedSnapshot captureLatestState() {
