@@ -78,9 +78,8 @@ public final class ArcScanner {
         }
     }
 
-    /** Tries to cache what {@code scans} select in {@code root}, if that is small, and then tells {@code callback} whether it has. Returns true. */
-    public boolean scan(ArcStateMachine machine, Position root, List<Scan> scans, Consumer<Boolean> callback) {
-        Runnable onDone = () -> callback.accept(false);
+    /** Tries to cache what {@code scans} select in {@code root}, if that is small, and then runs {@code onDone}. */
+    public void fillCache(ArcStateMachine machine, Position root, List<Scan> scans, Runnable onDone) {
         BoundedScan.Caller caller = new BoundedScan.Caller() {
             @Override
             public ReplyChannel getChannel() {
@@ -103,8 +102,7 @@ public final class ArcScanner {
                 scans,
                 new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), memory.getSmallBytes()),
                 caller,
-                _ -> callback.accept(true));
-        return true;
+                _ -> onDone.run());
     }
 
     private BoundedScan createScan(

@@ -138,7 +138,10 @@ public final class WriteService {
             }
             List<Scan> scans =
                     WriteResolver.createDependencyScans(write, machine.getArc().extent());
-            return !scans.isEmpty() && scanner.scan(machine, write.root(), scans, _ -> admit());
+            if (!scans.isEmpty()) {
+                scanner.fillCache(machine, write.root(), scans, this::admit);
+            }
+            return !scans.isEmpty();
         }
 
         void admit() {

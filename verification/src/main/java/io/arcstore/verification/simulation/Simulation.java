@@ -182,6 +182,8 @@ public final class Simulation {
                 (int) random.drawLogUniform(4, 4096),
                 random.drawLogUniform(500 * MILLISECOND, 10 * SECOND),
                 random.nextInt(1, 4));
+        // Many reads then outgrow their first reservation.
+        options = options.withMemory(options.memory().withSmallReplyBytes(2 * options.snapshotChunkBytes()));
         int nodeCount = replicationFactor + random.nextInt(replicationFactor == 5 ? 3 : 4);
         int arcCount = random.drawChance(0.05) ? ClusterConfig.PLANNED_ARCS : random.nextInt(1, 4);
         return ClusterConfig.of(nodeCount, arcCount).withSettings(settings).withOptions(options);
