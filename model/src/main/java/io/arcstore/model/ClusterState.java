@@ -3,6 +3,7 @@ package io.arcstore.model;
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param removedNodeIds identities that may never join again
  * @param drainedNodeIds the nodes named by the drain in force; empty when the cluster is not draining
  * @param isRebalancing set by a change of the members, until the planner finds nothing left to move
+ * @param removedAddresses the address of each removed member, except for those that release 0.1.0 removed
  */
 public record ClusterState(
         long updatedEpoch,
@@ -21,7 +23,9 @@ public record ClusterState(
         List<String> drainedNodeIds,
         boolean isRebalancing,
         List<AccessToken> tokens,
-        @OptionalField(1) @Since(4) @Nullable ClusterVersion version) {
+        @OptionalField(1) @Since(4) @Nullable ClusterVersion version,
+        @OptionalField(11) @Since(4) List<History.Recovery> recoveries,
+        @OptionalField(12) @Since(4) List<String> removedAddresses) {
     /** Creates the state of a new cluster. */
     public ClusterState(
             long updatedEpoch,
@@ -37,11 +41,27 @@ public record ClusterState(
                 drainedNodeIds,
                 false,
                 List.of(),
-                ClusterVersion.of(Release.CURRENT));
+                ClusterVersion.of(Release.CURRENT),
+                List.of(),
+                List.of());
     }
 
     public ClusterVersion getVersion() {
         return version == null ? ClusterVersion.INITIAL : version;
+    }
+
+    public ClusterState withRecovery(History.Recovery recovery) {
+        return new ClusterState(
+                recovery.epoch(),
+                settings,
+                members,
+                removedNodeIds,
+                drainedNodeIds,
+                isRebalancing,
+                tokens,
+                version,
+                Stream.concat(recoveries.stream(), Stream.of(recovery)).toList(),
+                removedAddresses);
     }
 
     public boolean isDraining() {
@@ -58,6 +78,8 @@ public record ClusterState(
                 drainedNodeIds,
                 isRebalancing,
                 List.of(),
-                version);
+                version,
+                recoveries,
+                removedAddresses);
     }
 }

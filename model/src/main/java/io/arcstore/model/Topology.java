@@ -50,9 +50,24 @@ public final class Topology {
         return new Topology(whole, whole.cluster(), indexMembers(whole.cluster()), new long[0], new Placement[0]);
     }
 
-    /** Returns whether {@code delta} belongs to this cluster, is newer than this topology and leaves no gap. */
+    /** Returns whether {@code delta} belongs to this cluster and its history, is newer than this topology and leaves no gap. */
     public boolean canApply(TopologyDelta delta) {
-        return delta.clusterId().equals(clusterId) && delta.baseEpoch() <= epoch && delta.epoch() > epoch;
+        return delta.clusterId().equals(clusterId)
+                && delta.baseEpoch() <= epoch
+                && delta.epoch() > epoch
+                && !divergesFrom(delta);
+    }
+
+    /** Returns whether {@code delta} shows that it belongs to a fork of this history. */
+    public boolean divergesFrom(TopologyDelta delta) {
+        return delta.cluster() != null
+                && delta.clusterId().equals(clusterId)
+                && getHistory()
+                        .divergesFrom(new History(delta.epoch(), delta.cluster().recoveries()));
+    }
+
+    public History getHistory() {
+        return new History(epoch, cluster.recoveries());
     }
 
     public Topology apply(TopologyDelta delta) {

@@ -35,6 +35,7 @@ import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.SharedLog;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.topology.ControllerGateway;
+import io.arcstore.node.topology.HistoryGuard;
 import io.arcstore.node.topology.TopologyService;
 import io.arcstore.node.wal.Checkpointer;
 import io.arcstore.node.write.WriteService;
@@ -148,7 +149,7 @@ public final class Node implements NodeEndpoint {
         reads = new ReadService(context, replicas, confirmer, scanner, crossArc::coordinateRead);
         writes = new WriteService(context, replicas, scanner, crossArc::requestUnsealing);
         topologyService = new TopologyService(context, replicas);
-        statusCollector = new StatusCollector(context, replicas);
+        statusCollector = new StatusCollector(context, replicas, topologyService.getHistoryGuard());
         controller =
                 new ControllerGateway(context, replicas, topologyService, confirmer, statusCollector::collectStatus);
         surveyor = new ArcSurveyor(context, replicas);
@@ -188,16 +189,25 @@ public final class Node implements NodeEndpoint {
             when !isRunning ->
                 responder.accept(Response.Refusal.of(
                         ErrorCode.NOT_OWNER, "node " + context.nodeId() + " belongs to no cluster yet"));
+            case Request.Read _, Request.TentativeRead _, Request.Write _, BackupRequest _
+            when getHistoryGuard().isSuperseded() ->
+                responder.accept(Response.Refusal.of(
+                        ErrorCode.UNAVAILABLE,
+                        "node " + context.nodeId()
+                                + " holds a superseded history of the cluster; see 'arcstore status'"));
             case Request.Read read -> onRead(read, null, channel, responder);
             case Request.TentativeRead tentative -> onRead(tentative.read(), tentative.witnessId(), channel, responder);
             case Request.Probe probe -> responder.accept(Witness.answerClientProbe(context, replicas, probe));
             case BackupRequest backup -> crossArc.onBackupRequest(backup, channel, responder);
             case Request.Write write -> writes.onWrite(write, responder);
-            case Request.GetTopology get ->
-                responder.accept(
-                        new Response.TopologyResult(context.topology().get().getDeltaSince(get.baseEpoch())));
+            case Request.GetTopology get -> responder.accept(topologyService.answerRequest(get));
+            case Request.ReportHistory report -> {
+                getHistoryGuard().onReport(report);
+                responder.accept(new Response.Done());
+            }
             case Request.DeclareNodesLost declare -> {
                 replicas.declareNodesLost(declare.nodeIds());
+                getHistoryGuard().overrideEvidence();
                 responder.accept(new Response.Done());
             }
             case PieceRequest ignored ->
@@ -222,7 +232,9 @@ public final class Node implements NodeEndpoint {
 
     @Override
     public void onPeerFrame(String peerId, PeerFrame frame) {
-        if (!isRunning || !frame.clusterId().equals(context.topology().get().getClusterId())) {
+        if (!isRunning
+                || !frame.clusterId().equals(context.topology().get().getClusterId())
+                || !topologyService.admitFrame(peerId, frame)) {
             return;
         }
         context.peers().onFrame(peerId, frame.incarnation());
@@ -249,9 +261,12 @@ public final class Node implements NodeEndpoint {
 
     @Override
     public void adoptTopology(TopologyDelta delta) {
-        boolean isJoining = getTopology() == null;
+        if (getTopology() != null) {
+            topologyService.onUpdate(delta);
+            return;
+        }
         context.topology().adopt(delta);
-        if (isJoining && getTopology() != null) {
+        if (getTopology() != null) {
             startRunning();
         }
     }
@@ -268,6 +283,10 @@ public final class Node implements NodeEndpoint {
     /** Runs {@code listener} after each later adoption of a topology. */
     public void addTopologyListener(Runnable listener) {
         context.topology().addListener(_ -> listener.run());
+    }
+
+    public HistoryGuard getHistoryGuard() {
+        return topologyService.getHistoryGuard();
     }
 
     /** Returns the replicas, for inspection by the simulator. */
@@ -396,8 +415,8 @@ public final class Node implements NodeEndpoint {
         }
 
         @Override
-        public void confirmTopology(Runnable onCurrent) {
-            topologyService.confirmTopology(onCurrent);
+        public void confirmTopology(long arcId, Runnable onCurrent) {
+            topologyService.confirmTopology(arcId, onCurrent);
         }
 
         @Override

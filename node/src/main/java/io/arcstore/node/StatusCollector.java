@@ -5,6 +5,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.topology.HistoryGuard;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
@@ -15,8 +16,10 @@ import java.util.List;
 final class StatusCollector {
     private final NodeContext context;
     private final ReplicaSet replicas;
+    private final HistoryGuard historyGuard;
 
-    StatusCollector(NodeContext context, ReplicaSet replicas) {
+    StatusCollector(NodeContext context, ReplicaSet replicas, HistoryGuard historyGuard) {
+        this.historyGuard = historyGuard;
         this.context = context;
         this.replicas = replicas;
     }
@@ -40,7 +43,8 @@ final class StatusCollector {
                 context.counters().getValues(),
                 statuses,
                 Release.CURRENT,
-                context.topology().getDurableRequiredVersion());
+                context.topology().getDurableRequiredVersion(),
+                topology == null ? null : historyGuard.collectEvidence());
     }
 
     /** Counts what is left to delete, and 1 for a replica without a state: only {@link Backlog} knows its size. */

@@ -1,5 +1,6 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.format.OptionalField;
 import java.util.List;
 
 /**
@@ -7,5 +8,15 @@ import java.util.List;
  *
  * @param incarnation drawn at random when the sending process starts
  * @param epoch the epoch of the sender's topology
+ * @param recoveryId see {@link io.arcstore.model.History#getRecoveryId}
  */
-public record PeerFrame(String clusterId, long incarnation, long epoch, List<PeerMessage> messages) {}
+public record PeerFrame(
+        String clusterId,
+        long incarnation,
+        long epoch,
+        List<PeerMessage> messages,
+        @OptionalField(1) long recoveryId) {
+    public PeerFrame withMessages(List<PeerMessage> newMessages) {
+        return new PeerFrame(clusterId, incarnation, epoch, newMessages, recoveryId);
+    }
+}

@@ -1,8 +1,11 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.History;
 import io.arcstore.model.Position;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,7 @@ public sealed interface Request
                 Request.Write,
                 BackupRequest,
                 Request.GetTopology,
+                Request.ReportHistory,
                 Request.GetNodeStatus,
                 Request.Initialize,
                 Request.DeclareNodesLost,
@@ -77,9 +81,23 @@ public sealed interface Request
             List<Mutation> mutations)
             implements Request {}
 
-    /** Asks any node for a {@link Response.TopologyResult} since {@code baseEpoch}. Its epoch may be older than that. */
+    /**
+     * Asks any node for a {@link Response.TopologyResult} since {@code baseEpoch}. Its epoch may be older than that.
+     *
+     * @param recoveryId that of the sender's {@link History}, or null. A node on another history answers with its whole topology.
+     */
     @Tag(328)
-    record GetTopology(long baseEpoch) implements Request {}
+    record GetTopology(
+            long baseEpoch, @OptionalField(1) @Nullable Long recoveryId) implements Request {
+        public GetTopology(long baseEpoch) {
+            this(baseEpoch, null);
+        }
+    }
+
+    /** Tells a node of a history that the sender has seen, and that the node is behind or diverges from. */
+    @Tag(1320)
+    @Since(4)
+    record ReportHistory(String clusterId, History history) implements Request {}
 
     /** Asks a node for its own {@link Response.NodeStatus}. */
     @Tag(11890)

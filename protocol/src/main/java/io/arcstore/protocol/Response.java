@@ -103,7 +103,8 @@ public sealed interface Response
             List<CounterValue> counters,
             List<ReplicaStatus> replicas,
             @OptionalField(1) @Nullable Release release,
-            @OptionalField(2) int durableRequiredVersion)
+            @OptionalField(2) int durableRequiredVersion,
+            @OptionalField(11) @Nullable StalenessEvidence stalenessEvidence)
             implements Response {}
 
     /** Success without a result. */

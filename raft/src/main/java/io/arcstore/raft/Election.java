@@ -1,5 +1,7 @@
 package io.arcstore.raft;
 
+import static io.arcstore.raft.RaftHost.RECOVERY_TERM_GAP;
+
 import io.arcstore.raft.Ballot.Outcome;
 import io.arcstore.raft.RaftMessage.VoteReply;
 import io.arcstore.raft.RaftMessage.VoteRequest;
@@ -19,8 +21,6 @@ final class Election {
     private static final long COMPLETION_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     /** How many rounds a replica without a seat leaves to the voters when these can elect a leader by themselves. */
     private static final int NON_VOTER_DEFERRED_ROUNDS = 3;
-    /** The least increase of the term when restarted nodes vote, so that no forgotten term is used twice. */
-    private static final long RECOVERY_TERM_GAP = 1L << 24;
 
     /** How far a vote may be above the stored term, so that the next recovery's term exceeds every term that had a leader. */
     private static final long MAX_UNSTORED_TERMS = RECOVERY_TERM_GAP / 2;

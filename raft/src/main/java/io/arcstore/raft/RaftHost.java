@@ -5,6 +5,9 @@ import java.util.random.RandomGenerator;
 
 /** The environment of a {@link Replica}. No method calls back into the replica before it returns. */
 public interface RaftHost {
+    /** The least increase of the term when restarted nodes vote, so that no forgotten term is used twice. */
+    long RECOVERY_TERM_GAP = 1L << 24;
+
     long getNanos();
 
     RandomGenerator getRandom();

@@ -3,6 +3,7 @@ package io.arcstore.routing;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Request;
@@ -39,7 +40,8 @@ final class ClusterMonitor {
     }
 
     void fetchTopology(long timeoutNanos, Consumer<Topology> onSuccess, Consumer<ArcstoreException> onFailure) {
-        dispatcher.start(new TopologyCall(dispatcher, table, orderPeers(true), timeoutNanos, onSuccess, onFailure));
+        dispatcher.start(
+                new TopologyCall(dispatcher, table, this, orderPeers(true), timeoutNanos, onSuccess, onFailure));
     }
 
     void resolveToken(
@@ -82,7 +84,13 @@ final class ClusterMonitor {
             nextRefreshNanos = dispatcher.getNanos() + REFRESH_INTERVAL_NANOS;
         };
         dispatcher.start(new TopologyCall(
-                dispatcher, table, peers, REFRESH_TIMEOUT_NANOS, topology -> onEnd.run(), failure -> onEnd.run()));
+                dispatcher,
+                table,
+                this,
+                peers,
+                REFRESH_TIMEOUT_NANOS,
+                topology -> onEnd.run(),
+                failure -> onEnd.run()));
     }
 
     void pingIfUnhealthy(Peer peer, long nowNanos) {
@@ -97,17 +105,28 @@ final class ClusterMonitor {
             return;
         }
         peer.nextPingNanos = IN_PROGRESS;
-        Request request = new Request.GetTopology(table.getEpoch());
+        Request request = table.createTopologyRequest();
         dispatcher.start(new DirectCall(dispatcher, peer, request, PING_TIMEOUT_NANOS, response -> {
             long endNanos = dispatcher.getNanos();
             peer.nextPingNanos = endNanos + (peer.isDown() ? RECONNECT_INTERVAL_NANOS : PING_INTERVAL_NANOS);
             if (response instanceof Response.TopologyResult result) {
-                table.applyDelta(result.delta());
+                acceptDelta(peer, result.delta());
                 if (endNanos - nowNanos <= hedgePolicy.getDelayNanos()) {
                     peer.onTimelyPing(endNanos);
                 }
             }
         }));
+    }
+
+    /** Applies the answer of {@code peer}. A node that may have an old disk is told what this client has seen, and one on a fork gets no request. */
+    void acceptDelta(Peer peer, TopologyDelta delta) {
+        table.applyDelta(delta);
+        Topology known = table.getTopology();
+        peer.isForked = known.divergesFrom(delta);
+        if (peer.isForked || delta.epoch() < known.getEpoch()) {
+            Request report = new Request.ReportHistory(known.getClusterId(), known.getHistory());
+            dispatcher.start(new DirectCall(dispatcher, peer, report, PING_TIMEOUT_NANOS, response -> {}));
+        }
     }
 
     private List<Peer> orderPeers(boolean prefersConnected) {

@@ -27,6 +27,9 @@ final class Peer {
 
     long nextPingNanos;
 
+    /** Whether its last topology belonged to a superseded history. It then counts as down. */
+    boolean isForked;
+
     /** The mean latency of recent probes and tentative reads, which involve no other node. */
     long meanRoundTripNanos;
 
@@ -79,7 +82,7 @@ final class Peer {
     }
 
     boolean needsPing(long nowNanos) {
-        return isDown || isSilent || (isSlow && nowNanos >= penaltyEndNanos);
+        return isDown() || isSilent || (isSlow && nowNanos >= penaltyEndNanos);
     }
 
     /** Returns 0 for a healthy peer, and more the less likely it is to answer a read in time. */
@@ -91,7 +94,7 @@ final class Peer {
     }
 
     boolean isDown() {
-        return isDown;
+        return isDown || isForked;
     }
 
     boolean isSlow() {

@@ -9,6 +9,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.Stripe;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.protocol.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,7 +56,22 @@ final class RouteTable {
         return topology == null ? 0 : topology.getEpoch();
     }
 
+    /** Creates a request that a node on a fork of the known history answers with its whole topology. */
+    Request createTopologyRequest() {
+        return new Request.GetTopology(
+                getEpoch(), topology == null ? null : topology.getHistory().getRecoveryId());
+    }
+
+    /** Applies {@code delta} if it continues the known history, or is the whole topology of one that supersedes it. */
     void applyDelta(TopologyDelta delta) {
+        if (topology != null
+                && delta.baseEpoch() == 0
+                && topology.divergesFrom(delta)
+                && Topology.create(delta).getHistory().supersedes(topology.getHistory())) {
+            topology = null;
+            routes.clear();
+            unlistedArcs.clear();
+        }
         if (topology == null) {
             adoptTopology(Topology.create(delta));
         } else if (topology.canApply(delta)) {

@@ -15,7 +15,10 @@ import io.arcstore.server.net.NodeLoop;
 import io.arcstore.server.net.NodeNetwork;
 import io.arcstore.storage.DataDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -33,17 +36,21 @@ final class NodeServer implements AutoCloseable {
     private final NodeLoop loop = new NodeLoop(termination::completeExceptionally);
     private final NodeNetwork network;
     private final ClusterJoiner joiner;
+    private final HistoryProber historyProber;
     private @Nullable Node node;
+    private List<Path> quarantines = List.of();
 
     NodeServer(NodeConfiguration configuration) {
         this.configuration = configuration;
         network = new NodeNetwork(configuration, loop, this::handleRequest);
         joiner = new ClusterJoiner(configuration, loop, network::getAnnouncedAddresses);
+        historyProber = new HistoryProber(configuration, loop);
     }
 
     /** Recovers from {@code directory} and starts listening. A failure of the node is a {@link CompletionException}. */
     void start(DataDirectory directory) throws IOException {
         PrivateFiles.restrictTree(directory.getPath());
+        quarantines = directory.listQuarantines();
         DataDirectory.Stores stores = directory.openStores(
                 MemoryBudget.ofHeap(configuration.heapBytes()).storeBytes(), loop, loop::reportFailure);
         NodePorts ports = new NodePorts(
@@ -73,6 +80,7 @@ final class NodeServer implements AutoCloseable {
     @Override
     public void close() {
         joiner.close();
+        historyProber.close();
         loop.close();
     }
 
@@ -85,6 +93,7 @@ final class NodeServer implements AutoCloseable {
         if (topology != null) {
             joiner.checkIdentity(topology);
         }
+        historyProber.start(node);
         return node;
     }
 
@@ -107,7 +116,11 @@ final class NodeServer implements AutoCloseable {
 
     private void handleRequest(Request request, ReplyChannel channel, Consumer<Response> responder) {
         if (request instanceof Request.GetNodeStatus) {
-            getNode().onRequest(request, response -> responder.accept(ProcessCounters.appendTo(response)));
+            int quarantineCount =
+                    (int) quarantines.stream().filter(Files::exists).count();
+            getNode()
+                    .onRequest(
+                            request, response -> responder.accept(ProcessCounters.appendTo(response, quarantineCount)));
         } else if (request instanceof CredentialRequest query) {
             responder.accept(
                     configuration.credentials().answerRequest(query, getNode().getTopology()));

@@ -17,7 +17,7 @@ final class ProcessCounters {
     private ProcessCounters() {}
 
     /** Adds the counters to a {@link Response.NodeStatus}, and returns any other response unchanged. */
-    static Response appendTo(Response response) {
+    static Response appendTo(Response response, int quarantineCount) {
         if (!(response instanceof Response.NodeStatus status)) {
             return response;
         }
@@ -26,6 +26,8 @@ final class ProcessCounters {
                 .info()
                 .totalCpuDuration()
                 .ifPresent(duration -> counters.add(new CounterValue("cpu_nanos", duration.toNanos())));
+
+        counters.add(new CounterValue("quarantine_directories", quarantineCount));
         Runtime runtime = Runtime.getRuntime();
         counters.add(new CounterValue("heap_used_bytes", runtime.totalMemory() - runtime.freeMemory()));
         try {
@@ -45,6 +47,7 @@ final class ProcessCounters {
                 counters,
                 status.replicas(),
                 status.release(),
-                status.durableRequiredVersion());
+                status.durableRequiredVersion(),
+                status.stalenessEvidence());
     }
 }

@@ -3,11 +3,13 @@ package io.arcstore.cli.admin;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
+import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.Request;
+import io.arcstore.server.gateway.json.StatusSummary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,7 @@ import picocli.CommandLine.Option;
         name = "recover",
         description = {
             "Let arcs that wait for lost nodes continue from the surviving disks.",
+            "It also overrides the evidence, shown by 'status', that these disks are old copies.",
             "Writes that only the lost nodes held are lost. Use it only for nodes that will never return."
         })
 public final class RecoverCommand extends AdminCommand {
@@ -30,17 +33,25 @@ public final class RecoverCommand extends AdminCommand {
 
     @Option(
             names = "--lost",
-            paramLabel = "ID",
-            required = true,
+            paramLabel = "NODE",
             arity = "1..*",
             split = ",",
-            description = "The nodes whose disks are gone. 'status' names the nodes that arcs wait for.")
-    private List<String> lostNodeIds = List.of();
+            description =
+                    "The ids of the nodes whose disks are gone, or the addresses of silent seeds. 'status' names both.")
+    private List<String> lostNodes = List.of();
 
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
         ClusterStatus status = client.getStatus();
+        List<String> lostNodeIds =
+                lostNodes.stream().filter(node -> !node.contains(":")).toList();
         lostNodeIds.forEach(status.topology()::getMember);
+        if (lostNodeIds.isEmpty()
+                && StatusSummary.compute(status).stalenessEvidence().isEmpty()) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "'status' shows no evidence of old disks; name the ids of the lost nodes with --lost");
+        }
         List<String> reachableNodeIds = status.nodes().stream()
                 .filter(NodeReport::isReachable)
                 .map(node -> node.member().id())
@@ -51,7 +62,7 @@ public final class RecoverCommand extends AdminCommand {
                         ErrorCode.INVALID_REQUEST, "node " + nodeId + " is reachable, so it is not lost");
             }
         }
-        requireSurvivingMajorities(status.topology());
+        requireSurvivingMajorities(status.topology(), lostNodeIds);
         int leaderlessCount = findLeaderlessArcIds(status).size();
         reachableNodeIds.stream()
                 .map(nodeId -> client.callNodeAsync(nodeId, new Request.DeclareNodesLost(lostNodeIds), CALL_TIMEOUT))
@@ -60,13 +71,16 @@ public final class RecoverCommand extends AdminCommand {
         waitForLeaders(client);
         output.printResult(
                 json -> json.addStrings("lost_nodes", lostNodeIds).addLong("recovered_arc_count", leaderlessCount),
-                () -> "Recovered " + leaderlessCount + " arcs. Next, run 'arcstore node remove "
-                        + String.join(" ", lostNodeIds) + "' to rebuild their replicas.");
+                () -> "Recovered " + leaderlessCount + " arcs."
+                        + (lostNodeIds.isEmpty()
+                                ? ""
+                                : " Next, run 'arcstore node remove " + String.join(" ", lostNodeIds)
+                                        + "' to rebuild their replicas."));
         return 0;
     }
 
     /** A commit always needs a majority of the owners, whatever is declared. */
-    private void requireSurvivingMajorities(Topology topology) {
+    private static void requireSurvivingMajorities(Topology topology, List<String> lostNodeIds) {
         for (Placement row : topology.getPlacements()) {
             List<String> lostOwnerIds =
                     row.arc().owners().stream().filter(lostNodeIds::contains).toList();
@@ -82,7 +96,11 @@ public final class RecoverCommand extends AdminCommand {
     private static void waitForLeaders(ArcstoreClient client) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
         while (true) {
-            List<Long> arcIds = findLeaderlessArcIds(client.getStatus());
+            ClusterStatus status = client.getStatus();
+            List<Long> arcIds =
+                    StatusSummary.compute(status).stalenessEvidence().isEmpty()
+                            ? findLeaderlessArcIds(status)
+                            : List.of(Arc.CONTROLLER_ID);
             if (arcIds.isEmpty()) {
                 return;
             }

@@ -56,6 +56,13 @@ public final class StatusCommand extends ClientCommand {
             lines.add("Unavailable: " + summary.arcsAwaitingController().size()
                     + " arcs wait for the controller, which has no leader, to confirm their restarted owners");
         }
+        summary.stalenessEvidence()
+                .forEach(evidence -> lines.add("Unavailable: the disks may be old copies, because " + evidence
+                        + ". Start the missing nodes, or run 'arcstore cluster recover'."));
+        status.nodes().stream()
+                .filter(node -> node.getCounters().getOrDefault("quarantine_directories", 0L) > 0)
+                .forEach(node -> lines.add(
+                        "Node " + node.member().id() + " keeps data in a quarantine directory; its log says why."));
         Table table = new Table(
                 "NODE",
                 "ADDRESS",

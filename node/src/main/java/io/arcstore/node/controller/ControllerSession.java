@@ -1,7 +1,9 @@
 package io.arcstore.node.controller;
 
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Response;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,6 +16,8 @@ final class ControllerSession {
     /** Limits the scans of all rows while a commit is in progress. */
     private static final long FENCE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final long DOWN_MEMBER_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final ControllerHost host;
     private final StatusRelay statusRelay;
     private final TopologyWriter writer;
@@ -25,6 +29,7 @@ final class ControllerSession {
     private final MemberCleanup cleanup;
     private long lastTickNanos;
     private long lastFenceCheckNanos;
+    private long lastDownMemberQueryNanos;
 
     ControllerSession(ControllerHost host, StatusRelay statusRelay) {
         this.host = host;
@@ -38,6 +43,7 @@ final class ControllerSession {
         cleanup = new MemberCleanup(reports);
         lastTickNanos = host.getScheduler().getNanos();
         lastFenceCheckNanos = lastTickNanos;
+        lastDownMemberQueryNanos = lastTickNanos;
     }
 
     boolean isLeading() {
@@ -85,6 +91,10 @@ final class ControllerSession {
             reports.resetSilence();
         }
         lastTickNanos = nowNanos;
+        if (nowNanos - lastDownMemberQueryNanos >= DOWN_MEMBER_QUERY_INTERVAL_NANOS) {
+            lastDownMemberQueryNanos = nowNanos;
+            queryDownMembers();
+        }
         if (writer.isIdle() || nowNanos - lastFenceCheckNanos >= FENCE_CHECK_INTERVAL_NANOS) {
             lastFenceCheckNanos = nowNanos;
             drainProtocol.answerWaiters();
@@ -102,6 +112,14 @@ final class ControllerSession {
         cleanup.banEmptyLeavingNodes(draft);
         writer.commitIfChanged(draft);
         return draft.isFull();
+    }
+
+    /** A member that sends no reports may run on a fork of this history, which it learns from any frame. */
+    private void queryDownMembers() {
+        Topology topology = host.getTopology();
+        topology.getCluster().members().stream()
+                .filter(member -> reports.isDown(member.id(), 0))
+                .forEach(member -> host.sendMessage(member.id(), new PeerMessage.TopologyQuery(topology.getEpoch())));
     }
 
     private void changeMembers(TopologyDraft draft, ControllerRequest.MemberChange change) {

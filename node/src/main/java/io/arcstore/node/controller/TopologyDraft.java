@@ -32,6 +32,7 @@ final class TopologyDraft {
     private ClusterSettings settings;
     private List<Member> members;
     private List<String> removedNodeIds;
+    private List<String> removedAddresses;
     private final Set<String> drainedNodeIds;
     private boolean isRebalancing;
     private List<AccessToken> tokens;
@@ -44,6 +45,7 @@ final class TopologyDraft {
         settings = cluster.settings();
         members = cluster.members();
         removedNodeIds = cluster.removedNodeIds();
+        removedAddresses = cluster.removedAddresses();
         drainedNodeIds = new LinkedHashSet<>(cluster.drainedNodeIds());
         isRebalancing = cluster.isRebalancing();
         tokens = cluster.tokens();
@@ -107,6 +109,12 @@ final class TopologyDraft {
     }
 
     void banMember(String nodeId) {
+        removedAddresses = Stream.concat(
+                        removedAddresses.stream(),
+                        members.stream()
+                                .filter(member -> member.id().equals(nodeId))
+                                .map(Member::address))
+                .toList();
         members = members.stream().filter(member -> !member.id().equals(nodeId)).toList();
         removedNodeIds = joinDistinct(removedNodeIds, List.of(nodeId));
     }
@@ -233,7 +241,9 @@ final class TopologyDraft {
                 List.copyOf(drainedNodeIds),
                 isRebalancing,
                 tokens,
-                version);
+                version,
+                base.getCluster().recoveries(),
+                removedAddresses);
     }
 
     private static List<String> joinDistinct(List<String> first, List<String> second) {

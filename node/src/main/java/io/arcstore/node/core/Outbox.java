@@ -81,6 +81,13 @@ public final class Outbox {
     private void transmit(String peerId, PendingFrame frame) {
         counters.increment(Counter.PEER_FRAMES_SENT);
         Topology current = topology.get();
-        transport.send(peerId, new PeerFrame(current.getClusterId(), incarnation, current.getEpoch(), frame.messages));
+        transport.send(
+                peerId,
+                new PeerFrame(
+                        current.getClusterId(),
+                        incarnation,
+                        current.getEpoch(),
+                        frame.messages,
+                        current.getHistory().getRecoveryId()));
     }
 }

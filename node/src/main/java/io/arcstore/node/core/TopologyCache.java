@@ -2,6 +2,7 @@ package io.arcstore.node.core;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterVersion;
+import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
@@ -101,7 +102,11 @@ public final class TopologyCache {
         for (Placement placement : delta.placements()) {
             store.putMetadata(MetadataKind.TOPOLOGY.createKey(placement.arc().id(), 1), encodePlacement(placement));
         }
-        if (delta.placements().stream().anyMatch(placement -> placement.arc().id() == Arc.CONTROLLER_ID)) {
+        List<History.Recovery> recoveries = topology.getCluster().recoveries();
+        boolean hasRecovery = !recoveries.isEmpty() && recoveries.getLast().epoch() > delta.baseEpoch();
+        if (hasRecovery
+                || delta.placements().stream()
+                        .anyMatch(placement -> placement.arc().id() == Arc.CONTROLLER_ID)) {
             // After a power cut, the controller recovers by the owners in this topology, and nobody can correct them.
             store.flush(() -> {});
         }

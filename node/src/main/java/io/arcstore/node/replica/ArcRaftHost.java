@@ -1,6 +1,5 @@
 package io.arcstore.node.replica;
 
-import io.arcstore.model.Arc;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.core.NodeContext;
@@ -88,12 +87,7 @@ final class ArcRaftHost implements RaftHost {
 
     @Override
     public void confirmInvolvedNodes(Runnable onCurrent) {
-        if (replica.getArcId() == Arc.CONTROLLER_ID) {
-            // There is no higher authority. Former owners do not vote, because their own topology excludes them.
-            context.scheduler().defer(() -> runUnlessClosed(onCurrent));
-        } else {
-            replicas.getEnvironment().confirmTopology(() -> runUnlessClosed(onCurrent));
-        }
+        replicas.getEnvironment().confirmTopology(replica.getArcId(), () -> runUnlessClosed(onCurrent));
     }
 
     @Override

@@ -9,7 +9,7 @@ public interface ReplicaEnvironment {
     void requestSnapshot(ArcReplica replica, String leaderId);
 
     /** Calls {@code onCurrent} once the topology of this node has every epoch committed before this call, or never. */
-    void confirmTopology(Runnable onCurrent);
+    void confirmTopology(long arcId, Runnable onCurrent);
 
     /** Reports a change of the descriptor, the leadership or the open transaction of a replica. */
     void onReplicaChanged(ArcReplica replica);

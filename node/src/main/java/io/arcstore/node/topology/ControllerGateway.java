@@ -53,7 +53,7 @@ public final class ControllerGateway implements ControllerHost {
         this.confirmer = confirmer;
         this.statusSupplier = statusSupplier;
         this.refusals = new Refusals(context, replicas);
-        this.store = new ControllerStore(context, replicas);
+        this.store = new ControllerStore(context, replicas, topologyService);
         this.reportRelay = new ReportRelay(this);
         this.statusRelay = new StatusRelay(this);
         this.controller = new Controller(this, statusRelay);
@@ -154,12 +154,7 @@ public final class ControllerGateway implements ControllerHost {
 
     @Override
     public void commit(TopologyDelta delta, Consumer<Boolean> onComplete) {
-        store.commit(delta, isCommitted -> {
-            if (isCommitted) {
-                topologyService.broadcast(delta);
-            }
-            onComplete.accept(isCommitted);
-        });
+        store.commit(delta, onComplete);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.arcstore.node.topology;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -21,6 +22,8 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Scan;
 import io.arcstore.raft.Entry;
+import io.arcstore.raft.RaftHost;
+import io.arcstore.raft.RaftLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +40,7 @@ public final class ControllerStore {
 
     private final NodeContext context;
     private final ReplicaSet replicas;
+    private final TopologyService topologyService;
     /** The Raft term for which the stored topology is loaded or being loaded. */
     private long raftTerm;
 
@@ -46,7 +50,8 @@ public final class ControllerStore {
     private long loadCount;
     private boolean isLoaded;
 
-    public ControllerStore(NodeContext context, ReplicaSet replicas) {
+    public ControllerStore(NodeContext context, ReplicaSet replicas, TopologyService topologyService) {
+        this.topologyService = topologyService;
         this.context = context;
         this.replicas = replicas;
     }
@@ -56,6 +61,20 @@ public final class ControllerStore {
         return createMutations(topology, topology.getDeltaSince(0)).stream()
                 .map(put -> new StoredDocument(put.position(), topology.getEpoch(), put.json()))
                 .toList();
+    }
+
+    /** Returns the highest epoch in the state or the log of a {@code replica} of the controller. */
+    static long getLoggedEpoch(ArcReplica replica) {
+        ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
+        RaftLog log = replica.getRaft().getLog();
+        long epoch = machine.getLastVersion();
+        for (long index = machine.getAppliedIndex() + 1; index <= log.getLastIndex(); index++) {
+            byte[] command = log.getEntry(index).command();
+            if (command.length > 0 && Command.CODEC.decode(command) instanceof Command.ApplyWrite apply) {
+                epoch = Math.max(epoch, apply.write().id().sequence());
+            }
+        }
+        return epoch;
     }
 
     /** See {@link ControllerHost#getControllerTerm}. */
@@ -68,7 +87,12 @@ public final class ControllerStore {
     public void loadIfLeading() {
         ArcReplica replica = findLeadingReplica();
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
-        if (replica == null || machine == null || !replica.isApplied() || isLoadCurrent(replica)) {
+        boolean isOverridePending =
+                isLoaded && topologyService.getHistoryGuard().isOverridden();
+        if (replica == null
+                || machine == null
+                || !replica.isApplied()
+                || (isLoadCurrent(replica) && !isOverridePending)) {
             return;
         }
         raftTerm = replica.getRaft().getTerm();
@@ -88,37 +112,84 @@ public final class ControllerStore {
                         whole -> {
                             if (whole.isPresent()) {
                                 context.topology().adopt(whole.get());
-                                isLoaded |= load == loadCount;
-                            } else if (load == loadCount) {
-                                loadedMachine = null;
+                                recordRecovery(replica, machine, whole.get().epoch(), load);
+                            } else {
+                                finishLoad(load, false);
                             }
                         });
     }
 
     /** See {@link ControllerHost#commit}. */
     public void commit(TopologyDelta delta, Consumer<Boolean> onComplete) {
-        ArcReplica replica = findLeadingReplica();
-        ArcStateMachine machine = replica == null ? null : replica.findMachine();
         Topology current = context.topology().get();
-        if (replica == null
-                || machine == null
-                || getControllerTerm() == 0
-                || !replica.getRaft().canPropose()
-                || delta.baseEpoch() != current.getEpoch()) {
+        if (getControllerTerm() == 0 || delta.baseEpoch() != current.getEpoch()) {
+            context.scheduler().defer(() -> onComplete.accept(false));
+        } else {
+            proposeEpoch(delta, createMutations(current.apply(delta), delta), onComplete);
+        }
+    }
+
+    /**
+     * Commits a {@link History.Recovery} if restarted nodes have voted since the last one, which raises the term by a gap. The
+     * first election of a cluster needs none. If the members knew a later epoch than {@code storedEpoch}, that is stored too.
+     */
+    private void recordRecovery(ArcReplica replica, ArcStateMachine machine, long storedEpoch, long load) {
+        Topology current = context.topology().get();
+        long lastEpoch = Math.max(current.getEpoch(), machine.getLastVersion());
+        List<History.Recovery> recoveries = current.getCluster().recoveries();
+        long recordedTerm = recoveries.isEmpty()
+                ? RaftHost.RECOVERY_TERM_GAP
+                : recoveries.getLast().term();
+        HistoryGuard guard = topologyService.getHistoryGuard();
+        boolean isDue = raftTerm - recordedTerm >= RaftHost.RECOVERY_TERM_GAP
+                || storedEpoch < lastEpoch
+                || guard.isOverridden();
+        if (!isDue || load != loadCount) {
+            finishLoad(load, true);
+            return;
+        }
+        History.Recovery recovery = new History.Recovery(
+                lastEpoch + 1,
+                context.random().nextLong(1, Long.MAX_VALUE),
+                raftTerm,
+                context.scheduler().getWallClockMillis(),
+                guard.isOverridden());
+        TopologyDelta delta = new TopologyDelta(
+                current.getClusterId(),
+                current.getEpoch(),
+                recovery.epoch(),
+                current.getCluster().withRecovery(recovery),
+                List.of());
+        if (storedEpoch < lastEpoch && replica.getRaft().canPropose()) {
+            replica.propose(Entry.ALL_KEYS, new Command.AdvanceVersion(Arc.CONTROLLER_EXTENT, lastEpoch), _ -> {});
+        }
+        Topology next = current.apply(delta);
+        proposeEpoch(delta, createMutations(next, next.getDeltaSince(storedEpoch)), isCommitted -> {
+            if (isCommitted && recovery.isForced()) {
+                guard.endOverride();
+            }
+            finishLoad(load, isCommitted);
+        });
+    }
+
+    /** After a failure, the next maintenance loads again. */
+    private void finishLoad(long load, boolean isSuccessful) {
+        if (load == loadCount) {
+            isLoaded = isSuccessful;
+            loadedMachine = isSuccessful ? loadedMachine : null;
+        }
+    }
+
+    private void proposeEpoch(TopologyDelta delta, List<Mutation> mutations, Consumer<Boolean> onComplete) {
+        ArcReplica replica = findLeadingReplica();
+        if (replica == null || !replica.getRaft().canPropose()) {
             context.scheduler().defer(() -> onComplete.accept(false));
             return;
         }
         // Entries of this leader that are not applied yet may change the epoch of the arc, but never its positions.
         RequestId id = new RequestId(context.random().nextLong(), delta.epoch());
         Request.Write write = new Request.Write(
-                Arc.CONTROLLER_ID,
-                Long.MAX_VALUE,
-                id,
-                Long.MAX_VALUE,
-                false,
-                false,
-                Position.MAX,
-                createMutations(current.apply(delta), delta));
+                Arc.CONTROLLER_ID, Long.MAX_VALUE, id, Long.MAX_VALUE, false, false, Position.MAX, mutations);
         replica.propose(
                 Entry.ALL_KEYS, new Command.ApplyWrite(context.scheduler().getWallClockMillis(), write), outcome -> {
                     boolean isCommitted = outcome instanceof Outcome.Applied;

@@ -4,6 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterState;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.ControllerHost;
 import io.arcstore.node.controller.MemberTree;
@@ -13,13 +14,17 @@ import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaEnvironment;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.PeerFrame;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.PeerMessage.TopologyQuery;
 import io.arcstore.protocol.PeerMessage.TopologyUpdate;
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.EncodedList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +51,12 @@ public final class TopologyService {
 
     private final NodeContext context;
     private final ReplicaSet replicas;
+    private final HistoryGuard historyGuard;
     private final DeferredTask confirmTask;
     private List<Confirmation> confirmations = new ArrayList<>();
     private boolean isConfirming;
     private long nextQueryNanos;
+    private long nextWholeQueryNanos;
     private @Nullable String controllerHint;
     private int failedCallCount;
     private @Nullable MemberTree tree;
@@ -62,6 +69,35 @@ public final class TopologyService {
         this.replicas = replicas;
         this.confirmTask = new DeferredTask(context.scheduler(), 0, this::startConfirmation);
         this.nextQueryNanos = context.getNanos();
+        this.nextWholeQueryNanos = nextQueryNanos;
+        this.historyGuard = new HistoryGuard(context);
+    }
+
+    public HistoryGuard getHistoryGuard() {
+        return historyGuard;
+    }
+
+    /**
+     * Returns whether the sender of {@code frame} is on the history of this node. Any other sender is ahead by a recovery, or on a fork.
+     * The two then exchange only their whole topologies, which shows which is the case.
+     */
+    public boolean admitFrame(String peerId, PeerFrame frame) {
+        if (context.topology().get().getHistory().isConsistentWith(frame.epoch(), frame.recoveryId())) {
+            return true;
+        }
+        for (PeerMessage message : frame.messages()) {
+            if (message instanceof TopologyQuery) {
+                onQuery(peerId, new TopologyQuery(0));
+            } else if (message instanceof TopologyUpdate(TopologyDelta delta) && delta.cluster() != null) {
+                onUpdate(delta);
+            }
+        }
+        boolean isAdmitted = context.topology().get().getHistory().isConsistentWith(frame.epoch(), frame.recoveryId());
+        if (!isAdmitted && context.getNanos() - nextWholeQueryNanos >= 0) {
+            nextWholeQueryNanos = context.getNanos() + QUERY_INTERVAL_NANOS;
+            context.outbox().send(peerId, new TopologyQuery(0));
+        }
+        return isAdmitted;
     }
 
     /** Fetches the missing epochs from a peer that is ahead. */
@@ -87,11 +123,22 @@ public final class TopologyService {
     }
 
     public void onUpdate(TopologyDelta delta) {
+        if (delta.baseEpoch() == 0 && context.topology().get().divergesFrom(delta)) {
+            historyGuard.onDivergentTopology(Topology.create(delta));
+        }
         boolean isNew = context.topology().get().canApply(delta);
         context.topology().adopt(delta);
         if (isNew && delta.epoch() - delta.baseEpoch() <= MAX_RELAYED_EPOCHS) {
             sendUpdate(getTree().listChildren(context.nodeId()), delta);
         }
+    }
+
+    public Response answerRequest(Request.GetTopology request) {
+        Topology topology = context.topology().get();
+        Long recoveryId = request.recoveryId();
+        boolean isSameHistory =
+                recoveryId == null || topology.getHistory().isConsistentWith(request.baseEpoch(), recoveryId);
+        return new Response.TopologyResult(topology.getDeltaSince(isSameHistory ? request.baseEpoch() : 0));
     }
 
     public void onQuery(String peerId, TopologyQuery query) {
@@ -100,7 +147,16 @@ public final class TopologyService {
     }
 
     /** See {@link ReplicaEnvironment#confirmTopology}. One call to the controller serves all who asked before it. */
-    public void confirmTopology(Runnable onCurrent) {
+    public void confirmTopology(long arcId, Runnable onCurrent) {
+        if (arcId == Arc.CONTROLLER_ID) { // There is no higher authority. Former owners do not vote, because their own
+            // topology excludes them.
+            historyGuard.clearRecovery(
+                    Math.max(
+                            context.topology().get().getEpoch(),
+                            ControllerStore.getLoggedEpoch(Objects.requireNonNull(replicas.find(arcId)))),
+                    onCurrent);
+            return;
+        }
         confirmations.add(new Confirmation(onCurrent, 0));
         confirmTask.request();
     }

@@ -242,7 +242,8 @@ final class FakeCluster implements Scheduler {
                 releases.getOrDefault(nodeId, Release.CURRENT),
                 unsyncedNodes.contains(nodeId)
                         ? 0
-                        : getTopology().getCluster().getVersion().required());
+                        : getTopology().getCluster().getVersion().required(),
+                null);
     }
 
     private Host getHost(String nodeId) {

@@ -24,4 +24,8 @@ public record NodeConfiguration(
     public NodeConfiguration {
         ServerTls.requireOffLoopback(listenAddress, credentials.findTls());
     }
+
+    public NodeConfiguration withSeeds(List<String> newSeeds) {
+        return new NodeConfiguration(member, listenAddress, dataDirectory, newSeeds, credentials, heapBytes);
+    }
 }

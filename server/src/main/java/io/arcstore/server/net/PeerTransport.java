@@ -238,6 +238,6 @@ final class PeerTransport implements Transport {
     }
 
     private static PeerFrame replaceMessages(PeerFrame frame, List<PeerMessage> messages) {
-        return new PeerFrame(frame.clusterId(), frame.incarnation(), frame.epoch(), messages);
+        return frame.withMessages(messages);
     }
 }

@@ -72,6 +72,7 @@ public final class ClientAuthorizer {
                 current.requireRole(Role.READ);
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
+            case Request.ReportHistory _ -> current.requireClusterWide(Role.WRITE);
             case PieceRequest _,
                     RepairRequest _,
                     SurveyRequest _,

@@ -74,6 +74,7 @@ public final class ResultFields {
                         large -> addRoot(writer, status, large.root())
                                 .addLong("document_count", large.usage().documentCount())
                                 .addLong("stored_bytes", large.usage().byteCount()))
+                .addStrings("staleness_evidence", summary.stalenessEvidence())
                 .addObjects(
                         "waiting_arcs",
                         summary.awaitedNodesByArc().entrySet(),

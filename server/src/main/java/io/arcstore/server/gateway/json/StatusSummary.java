@@ -24,12 +24,14 @@ import java.util.stream.Stream;
  * @param arcsAwaitingController the arcs whose owners are all reachable, but which cannot recover from their restarts until
  *     the controller has a leader
  * @param resumeBlockers the nodes that would make a resume fail; empty unless the cluster is draining
+ * @param stalenessEvidence why the nodes distrust their disks; empty unless that keeps the controller or a node from serving
  */
 public record StatusSummary(
         Backlog backlog,
         Map<Long, Set<String>> awaitedNodesByArc,
         List<Long> arcsAwaitingController,
-        List<ControllerResponse.Blocker> resumeBlockers) {
+        List<ControllerResponse.Blocker> resumeBlockers,
+        List<String> stalenessEvidence) {
     public static StatusSummary compute(ClusterStatus status) {
         List<Response.NodeStatus> statuses = status.nodes().stream()
                 .map(NodeReport::status)
@@ -43,13 +45,16 @@ public record StatusSummary(
                         .computeIfAbsent(replica.arc().id(), _ -> new TreeSet<>())
                         .addAll(replica.awaitedNodes()));
         Backlog backlog = Backlog.compute(status.topology(), statuses);
+        boolean hasController = statuses.stream()
+                .flatMap(node -> node.replicas().stream())
+                .anyMatch(replica -> replica.arc().id() == Arc.CONTROLLER_ID
+                        && isMajority(replica.liveVoters().size(), replica.arc()));
         return new StatusSummary(
                 backlog,
                 awaitedNodes,
-                findArcsAwaitingController(statuses),
-                status.isDraining()
-                        ? ResumeBlockers.findNodeBlockers(status.topology(), statuses, backlog)
-                        : List.of());
+                hasController ? List.of() : findArcsAwaitingController(statuses),
+                status.isDraining() ? ResumeBlockers.findNodeBlockers(status.topology(), statuses, backlog) : List.of(),
+                describeEvidence(statuses, !hasController && !awaitedNodes.containsKey(Arc.CONTROLLER_ID)));
     }
 
     public static long countReplicas(NodeReport node) {
@@ -74,18 +79,26 @@ public record StatusSummary(
         return node.getReplicas().stream().filter(ReplicaStatus::isDamaged).count();
     }
 
+    private static List<String> describeEvidence(List<Response.NodeStatus> statuses, boolean isRecoveryPending) {
+        long epoch =
+                statuses.stream().mapToLong(Response.NodeStatus::epoch).max().orElse(0);
+        return statuses.stream()
+                .map(Response.NodeStatus::stalenessEvidence)
+                .filter(Objects::nonNull)
+                .filter(evidence -> isRecoveryPending || evidence.rivalEpoch() > 0)
+                .flatMap(evidence -> evidence.describeAgainst(epoch).stream())
+                .distinct()
+                .toList();
+    }
+
     private static List<Long> findArcsAwaitingController(List<Response.NodeStatus> statuses) {
         Map<Long, List<ReplicaStatus>> replicasByArc = statuses.stream()
                 .flatMap(node -> node.replicas().stream())
                 .collect(Collectors.groupingBy(replica -> replica.arc().id(), TreeMap::new, Collectors.toList()));
-        boolean hasController = replicasByArc.getOrDefault(Arc.CONTROLLER_ID, List.of()).stream()
-                .anyMatch(replica -> isMajority(replica.liveVoters().size(), replica.arc()));
-        return hasController
-                ? List.of()
-                : replicasByArc.entrySet().stream()
-                        .filter(arc -> arc.getKey() != Arc.CONTROLLER_ID && needsController(arc.getValue()))
-                        .map(Map.Entry::getKey)
-                        .toList();
+        return replicasByArc.entrySet().stream()
+                .filter(arc -> arc.getKey() != Arc.CONTROLLER_ID && needsController(arc.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private static boolean needsController(List<ReplicaStatus> replicas) {

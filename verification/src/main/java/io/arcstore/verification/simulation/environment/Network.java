@@ -189,6 +189,6 @@ public final class Network {
     }
 
     private static byte[] encodeFrame(PeerFrame frame, List<PeerMessage> messages) {
-        return FRAME_CODEC.encode(new PeerFrame(frame.clusterId(), frame.incarnation(), frame.epoch(), messages));
+        return FRAME_CODEC.encode(frame.withMessages(messages));
     }
 }

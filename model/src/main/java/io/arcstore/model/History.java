@@ -1,0 +1,79 @@
+package io.arcstore.model;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Identifies the sequence of epochs that led to {@code epoch}. The controller can fork that sequence only by recovering on old
+ * disks, so it records each recovery in an epoch of its own, before it serves anything. See journal/forked-histories.md.
+ */
+public record History(long epoch, List<Recovery> recoveries) {
+    /** The recovery id of a history without a recovery. */
+    public static final long NO_RECOVERY = 0;
+
+    /**
+     * One recovery of the controller, recorded in {@code epoch}.
+     *
+     * @param id random
+     * @param term the Raft term of the controller
+     * @param timeMillis only breaks ties between forks
+     * @param isForced whether an operator has declared this history the valid one
+     */
+    public record Recovery(long epoch, long id, long term, long timeMillis, boolean isForced) {}
+
+    private static final Recovery NEVER = new Recovery(Long.MAX_VALUE, NO_RECOVERY, 0, 0, false);
+    private static final Comparator<Recovery> FIRST_RECOVERY_ORDER = Comparator.comparingLong(Recovery::epoch)
+            .thenComparing(Recovery::timeMillis, Comparator.reverseOrder())
+            .thenComparingLong(Recovery::id);
+
+    public long getRecoveryId() {
+        return getRecoveryIdAt(epoch);
+    }
+
+    /** Returns whether {@code otherEpoch}, reached after the recovery {@code recoveryId}, is on this history or can follow it. */
+    public boolean isConsistentWith(long otherEpoch, long recoveryId) {
+        return getRecoveryIdAt(otherEpoch) == recoveryId;
+    }
+
+    /** Returns whether neither history is a prefix of the other. */
+    public boolean divergesFrom(History other) {
+        long commonEpoch = Math.min(epoch, other.epoch);
+        return getRecoveryIdAt(commonEpoch) != other.getRecoveryIdAt(commonEpoch);
+    }
+
+    /**
+     * Returns whether this history diverges from {@code other} and is the valid one. The latest decision of an operator wins.
+     * Without one, the history that recovered first loses, because the other had already passed the state that it recovered.
+     */
+    public boolean supersedes(History other) {
+        if (!divergesFrom(other)) {
+            return false;
+        }
+        List<Recovery> own = listRecoveriesOutside(other);
+        List<Recovery> others = other.listRecoveriesOutside(this);
+        int order = Long.compare(getLastForcedMillis(own), getLastForcedMillis(others));
+        return order == 0 ? FIRST_RECOVERY_ORDER.compare(own.get(0), others.get(0)) > 0 : order > 0;
+    }
+
+    private long getRecoveryIdAt(long atEpoch) {
+        for (int index = recoveries.size() - 1; index >= 0; index--) {
+            if (recoveries.get(index).epoch() <= atEpoch) {
+                return recoveries.get(index).id();
+            }
+        }
+        return NO_RECOVERY;
+    }
+
+    private List<Recovery> listRecoveriesOutside(History other) {
+        return Stream.concat(recoveries.stream().filter(own -> !other.recoveries.contains(own)), Stream.of(NEVER))
+                .toList();
+    }
+
+    private static long getLastForcedMillis(List<Recovery> recoveries) {
+        return recoveries.stream()
+                .filter(Recovery::isForced)
+                .mapToLong(Recovery::timeMillis)
+                .reduce(Long.MIN_VALUE, Math::max);
+    }
+}

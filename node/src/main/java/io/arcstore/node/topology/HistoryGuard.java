@@ -1,0 +1,198 @@
+package io.arcstore.node.topology;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterState;
+import io.arcstore.model.History;
+import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.StalenessEvidence;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the evidence from outside the disks that they are old copies. Such evidence keeps the controller from recovering
+ * after a restart of all its owners. Proof that another history supersedes this one also stops the node from serving.
+ */
+public final class HistoryGuard {
+    private static final long SURVEY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** An election that has given up during the survey is repeated within this time. */
+    private static final long CLEARANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long OVERRIDE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private final NodeContext context;
+    private Consumer<Topology> rivalListener = _ -> {};
+    private List<String> silentSeeds = List.of();
+
+    /** The longest continuation of this history that a client has reported. */
+    private History reportedHistory = new History(0, List.of());
+
+    /** A history that supersedes the one of this node. */
+    private @Nullable History rivalHistory;
+
+    private boolean hasRivalTopology;
+    private boolean isSurveying;
+    private Runnable onCleared = () -> {};
+    private long clearanceEndNanos;
+    private long overrideEndNanos;
+
+    public HistoryGuard(NodeContext context) {
+        this.context = context;
+        this.clearanceEndNanos = context.getNanos();
+        this.overrideEndNanos = clearanceEndNanos;
+        context.topology().addListener(_ -> forgetSupersededRival());
+    }
+
+    /** {@code listener} gets the topology of each superseding history that this node learns of. */
+    public void setRivalListener(Consumer<Topology> listener) {
+        rivalListener = listener;
+    }
+
+    /** Sets the configured seeds that are no current or former members, and have not answered since the start of the process. */
+    public void setSilentSeeds(List<String> addresses) {
+        silentSeeds = addresses;
+    }
+
+    public boolean isSuperseded() {
+        return rivalHistory != null;
+    }
+
+    /** Returns whether an operator has just declared the history of this node the valid one. */
+    public boolean isOverridden() {
+        return context.getNanos() - overrideEndNanos < 0;
+    }
+
+    public void overrideEvidence() {
+        overrideEndNanos = context.getNanos() + OVERRIDE_NANOS;
+    }
+
+    void endOverride() {
+        overrideEndNanos = context.getNanos();
+    }
+
+    public void onReport(Request.ReportHistory report) {
+        Topology own = context.topology().get();
+        History history = report.history();
+        if (!report.clusterId().equals(own.getClusterId())) {
+            return;
+        }
+        if (rivalHistory == null && history.supersedes(own.getHistory())) {
+            rivalHistory = history;
+            listOtherMemberIds().forEach(nodeId -> context.calls().call(nodeId, report, SURVEY_TIMEOUT_NANOS, _ -> {}));
+        } else if (history.epoch() > reportedHistory.epoch() && !history.divergesFrom(own.getHistory())) {
+            reportedHistory = history;
+        }
+    }
+
+    /** Takes the topology of a history that diverges from the one of this node. */
+    void onDivergentTopology(Topology other) {
+        if (!hasRivalTopology
+                && other.getHistory().supersedes(context.topology().get().getHistory())) {
+            rivalHistory = other.getHistory();
+            hasRivalTopology = true;
+            PeerMessage update = new PeerMessage.TopologyUpdate(other.getDeltaSince(0));
+            listOtherMemberIds().forEach(nodeId -> context.outbox().sendLarge(nodeId, update));
+            rivalListener.accept(other);
+        }
+    }
+
+    public StalenessEvidence collectEvidence() {
+        Topology own = context.topology().get();
+        ClusterState cluster = own.getCluster();
+        // Release 0.1.0 kept no addresses of removed members, so each such member can explain one seed.
+        int unknownAddressCount =
+                cluster.removedNodeIds().size() - cluster.removedAddresses().size();
+        return new StalenessEvidence(
+                reportedHistory.divergesFrom(own.getHistory()) ? 0 : reportedHistory.epoch(),
+                silentSeeds.size() > unknownAddressCount ? silentSeeds : List.of(),
+                rivalHistory == null ? 0 : rivalHistory.epoch());
+    }
+
+    /**
+     * Runs {@code task} if no member that answers has evidence or a higher epoch. It replaces an earlier task that still waits.
+     *
+     * @param loggedEpoch the highest epoch on the disk of this node, applied or not
+     */
+    public void clearRecovery(long loggedEpoch, Runnable task) {
+        if (isOverridden()
+                || (context.getNanos() - clearanceEndNanos < 0
+                        && collectEvidence().describeAgainst(loggedEpoch).isEmpty())) {
+            context.scheduler().defer(task);
+            return;
+        }
+        onCleared = task;
+        if (!isSurveying) {
+            isSurveying = true;
+            List<String> memberIds = context.topology().get().getCluster().members().stream()
+                    .map(Member::id)
+                    .toList();
+            // The second round has what clients have reported while the first waited for silent members.
+            collectStatuses(
+                    memberIds,
+                    first -> collectStatuses(List.copyOf(first.keySet()), second -> finishSurvey(second, loggedEpoch)));
+        }
+    }
+
+    /** Yields the status of each node that answers, by its id. */
+    private void collectStatuses(List<String> nodeIds, Consumer<Map<String, Response.NodeStatus>> callback) {
+        Map<String, Response.NodeStatus> statuses = new TreeMap<>();
+        Set<String> pendingIds = new HashSet<>(nodeIds);
+        if (nodeIds.isEmpty()) {
+            callback.accept(statuses);
+        }
+        for (String nodeId : nodeIds) {
+            context.calls().call(nodeId, new Request.GetNodeStatus(), SURVEY_TIMEOUT_NANOS, response -> {
+                if (response instanceof Response.NodeStatus status) {
+                    statuses.put(nodeId, status);
+                }
+                pendingIds.remove(nodeId);
+                if (pendingIds.isEmpty()) {
+                    callback.accept(statuses);
+                }
+            });
+        }
+    }
+
+    private void finishSurvey(Map<String, Response.NodeStatus> statuses, long loggedEpoch) {
+        isSurveying = false;
+        Topology own = context.topology().get();
+        List<String> ownerIds = own.getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes();
+        boolean isClear = statuses.keySet().containsAll(ownerIds)
+                && statuses.values().stream()
+                        .allMatch(status -> status.epoch() <= own.getEpoch()
+                                && (status.stalenessEvidence() == null
+                                        || status.stalenessEvidence()
+                                                .describeAgainst(loggedEpoch)
+                                                .isEmpty()));
+        if (isClear) {
+            clearanceEndNanos = context.getNanos() + CLEARANCE_NANOS;
+            onCleared.run();
+        }
+    }
+
+    private void forgetSupersededRival() {
+        if (rivalHistory != null
+                && !rivalHistory.supersedes(context.topology().get().getHistory())) {
+            rivalHistory = null;
+            hasRivalTopology = false;
+        }
+    }
+
+    private List<String> listOtherMemberIds() {
+        return context.topology().get().getCluster().members().stream()
+                .map(Member::id)
+                .filter(nodeId -> !nodeId.equals(context.nodeId()))
+                .toList();
+    }
+}

@@ -1,0 +1,127 @@
+package io.arcstore.server;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.Node;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.server.net.NodeConfiguration;
+import io.arcstore.server.net.NodeLoop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the calls of the {@link HistoryGuard} that go to addresses instead of members: to seeds, and to the controller of a rival history. */
+final class HistoryProber implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryProber.class);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final long MIN_RETRY_MILLIS = 200;
+    private static final long MAX_RETRY_MILLIS = 10_000;
+
+    private final NodeConfiguration configuration;
+    private final NodeLoop loop;
+    private volatile boolean isClosed;
+
+    HistoryProber(NodeConfiguration configuration, NodeLoop loop) {
+        this.configuration = configuration;
+        this.loop = loop;
+    }
+
+    /** Called on the loop, before the node takes input. A node that starts empty has no disk to distrust. */
+    void start(Node node) {
+        node.getHistoryGuard().setRivalListener(rival -> confirmRival(node, rival));
+        Topology stored = node.getTopology();
+        if (stored == null) {
+            return;
+        }
+        Set<String> silentSeeds = new LinkedHashSet<>(configuration.seeds());
+        stored.getCluster().members().forEach(member -> silentSeeds.remove(member.address()));
+        stored.getCluster().removedAddresses().forEach(silentSeeds::remove);
+        node.getHistoryGuard().setSilentSeeds(List.copyOf(silentSeeds));
+        for (String seed : List.copyOf(silentSeeds)) {
+            callUntil(List.of(seed), new Request.GetTopology(0), HistoryProber::isAnswer, (_, response) -> {
+                if (response instanceof Response.TopologyResult result) {
+                    node.adoptTopology(result.delta());
+                }
+                silentSeeds.remove(seed);
+                node.getHistoryGuard().setSilentSeeds(List.copyOf(silentSeeds));
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+
+    /** A history without a live controller may be that of a single old node, and must not replace the data of a cluster. */
+    private void confirmRival(Node node, Topology rival) {
+        List<String> addresses = rival.getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes().stream()
+                .map(nodeId -> rival.getMember(nodeId).address())
+                .toList();
+        LOGGER.error(
+                "Another history of this cluster, at epoch {}, supersedes the one of this node. The node serves no document"
+                        + " until the controller at {} answers, or 'arcstore cluster recover' overrides that history.",
+                rival.getEpoch(),
+                addresses);
+        callUntil(
+                addresses,
+                new ControllerRequest.ConfirmTopology(0),
+                response -> continuesHistory(response, rival),
+                (address, _) -> {
+                    if (rival.getHistory()
+                            .supersedes(
+                                    Objects.requireNonNull(node.getTopology()).getHistory())) {
+                        loop.reportFailure(new SupersededHistoryException(address, rival.getEpoch()));
+                    }
+                });
+    }
+
+    private static boolean isAnswer(Response response) {
+        return !(response instanceof Response.Refusal refusal) || refusal.code() == ErrorCode.NOT_OWNER;
+    }
+
+    private static boolean continuesHistory(Response response, Topology rival) {
+        return response instanceof Response.TopologyResult(TopologyDelta whole)
+                && whole.clusterId().equals(rival.getClusterId())
+                && whole.epoch() >= rival.getEpoch()
+                && !rival.divergesFrom(whole);
+    }
+
+    /** Calls {@code addresses} in turn on another thread, and passes the first expected response to {@code callback} on the loop. */
+    private void callUntil(
+            List<String> addresses,
+            Request request,
+            Predicate<Response> isExpected,
+            BiConsumer<String, Response> callback) {
+        Thread.ofVirtual().name("arcstore-history-probe").start(() -> {
+            try (ArcstoreClient client =
+                    ArcstoreClient.open(configuration.credentials().toClientOptions(addresses))) {
+                for (long delayMillis = MIN_RETRY_MILLIS;
+                        !isClosed;
+                        delayMillis = Math.min(2 * delayMillis, MAX_RETRY_MILLIS)) {
+                    for (String address : addresses) {
+                        Response response = client.callNode(address, request, CALL_TIMEOUT);
+                        if (isExpected.test(response) && !isClosed) {
+                            loop.execute(() -> callback.accept(address, response));
+                            return;
+                        }
+                    }
+                    Thread.sleep(delayMillis);
+                }
+            } catch (InterruptedException | RuntimeException failure) {
+                loop.reportFailure(failure);
+            }
+        });
+    }
+}

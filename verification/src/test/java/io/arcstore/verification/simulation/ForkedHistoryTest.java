@@ -1,0 +1,111 @@
+package io.arcstore.verification.simulation;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Topology;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.DiskImage;
+import io.arcstore.verification.simulation.environment.Environment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Rolls back every disk of an earlier controller (P8). The controller and arc 1 start on n1 to n3; n4 to n6 are members too. */
+class ForkedHistoryTest {
+    private static final String PROFILE = "users/1/profile";
+    private static final List<String> OLD_NODES = List.of("n1", "n2", "n3");
+    private static final List<String> NEW_NODES = List.of("n4", "n5", "n6");
+
+    private final SimulatedCluster cluster =
+            SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(6, 1));
+    private final Map<String, DiskImage> oldDisks = new HashMap<>();
+
+    @BeforeEach
+    void copyDisks() {
+        moveArc(Arc.CONTROLLER_ID, OLD_NODES);
+        cluster.createClient().put(PROFILE, "\"old\"").awaitValue();
+        cluster.runFor(SECOND);
+        OLD_NODES.forEach(nodeId -> oldDisks.put(nodeId, cluster.getNode(nodeId).copyDisk()));
+        moveArc(1, NEW_NODES);
+        cluster.createClient().put(PROFILE, "\"new\"").awaitValue();
+    }
+
+    @Test
+    void controllerContinuesFromTheTopologyThatTheOtherMembersRemember() {
+        long epoch = cluster.getTopology().getEpoch();
+
+        restoreOldDisks();
+        cluster.awaitHealthy();
+        moveArc(1, OLD_NODES);
+
+        assertThat(cluster.getTopology().getCluster().recoveries().getLast().epoch())
+                .isEqualTo(epoch + 1);
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    @Test
+    void epochThatAClientHasSeenPreventsTheRecovery() {
+        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+        SimulatedClient informed = cluster.createClient();
+        informed.awaitJson(PROFILE);
+        setNewNodesPaused(true);
+
+        restoreOldDisks();
+        informed.get(PROFILE).awaitCompletion();
+        cluster.runFor(30 * SECOND);
+
+        assertThat(cluster.createClient().get(PROFILE).awaitCompletion().findErrorCode())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        setNewNodesPaused(false);
+        assertThat(informed.awaitJson(PROFILE)).isEqualTo("\"new\"");
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    void forkKeepsItsDocumentsAndStopsServingWhenItMeetsTheValidHistory() {
+        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+        long validEpoch = cluster.getTopology().getEpoch();
+        setNewNodesPaused(true);
+        restoreOldDisks();
+        SimulatedClient forked = cluster.createClient();
+        forked.setTimeout(30 * SECOND);
+        forked.put(PROFILE, "\"forked\"").awaitValue();
+        Map<String, Topology> rivalsByNodeId = new TreeMap<>();
+        cluster.getNodes()
+                .forEach(node -> node.getProcess()
+                        .getEndpoint()
+                        .getHistoryGuard()
+                        .setRivalListener(rival -> rivalsByNodeId.put(node.getId(), rival)));
+
+        setNewNodesPaused(false);
+        cluster.runFor(30 * SECOND);
+
+        assertThat(rivalsByNodeId)
+                .containsOnlyKeys(OLD_NODES)
+                .allSatisfy((_, rival) -> assertThat(rival.getEpoch()).isGreaterThanOrEqualTo(validEpoch));
+        assertThat(OLD_NODES).allMatch(nodeId -> cluster.getInspector().findReplica(nodeId, 1) != null);
+        assertThat(forked.awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    private void restoreOldDisks() {
+        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).restoreDisk(oldDisks.get(nodeId)));
+        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).start());
+    }
+
+    private void setNewNodesPaused(boolean isPaused) {
+        NEW_NODES.forEach(nodeId -> cluster.getNode(nodeId).setPaused(isPaused));
+    }
+
+    private void moveArc(long arcId, List<String> targetOwners) {
+        cluster.getOperator().orderMove(arcId, targetOwners).awaitValue();
+        cluster.awaitHealthy();
+    }
+}
