@@ -3,9 +3,12 @@ package io.arcstore.storage;
 import io.arcstore.model.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractRocksIterator;
@@ -19,16 +22,39 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
     /** Longer than any document key. */
     private static final int MAX_PROBE_BYTES = 2 * Limits.MAX_COORDINATE_BYTES;
 
-    /** A failing disk can return other bytes each time. */
-    private static final Pattern CHECKSUM_VALUE = Pattern.compile("= [0-9]+");
+    private static final Pattern BLOCK_LOCATION = Pattern.compile("offset ([0-9]+) (?:size|len) ([0-9]+)");
+    private static final int BLOCK_TRAILER_BYTES = 5;
 
     private final Supplier<I> iteratorFactory;
     private final Function<I, byte[]> keyReader;
     private final KeySpan span;
     private final Runnable cancellationCheck;
     private final List<KeySpan> skippedSpans = new ArrayList<>();
+    private final Set<String> failedTableNames = new HashSet<>();
     private I iterator;
     private byte @Nullable [] key;
+
+    /** The bytes that a seek could not read. {@code source} has the table or, if the offsets are unknown, the message. */
+    private record Failure(String source, long startOffset, long endOffset) {
+        static Failure parseFailure(RocksDBException exception) {
+            String message = String.valueOf(exception.getMessage());
+            Matcher location = BLOCK_LOCATION.matcher(message);
+            if (!location.find()) {
+                return new Failure(message, 0, 0);
+            }
+            long offset = Long.parseLong(location.group(1));
+            return new Failure(
+                    RocksErrors.findTableNames(exception).toString(),
+                    offset,
+                    offset + Long.parseLong(location.group(2)));
+        }
+
+        boolean isBlockAfter(Failure other) {
+            return source.equals(other.source)
+                    && startOffset > other.startOffset
+                    && startOffset <= other.endOffset + BLOCK_TRAILER_BYTES;
+        }
+    }
 
     /** @param cancellationCheck runs at each step, and may throw */
     DamageSkippingScan(
@@ -59,6 +85,10 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
         return skippedSpans;
     }
 
+    Set<String> getFailedTableNames() {
+        return failedTableNames;
+    }
+
     void advance() throws RocksDBException {
         cancellationCheck.run();
         if (key != null) {
@@ -78,7 +108,7 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
 
     private void seekReadableKey(byte[] start) throws RocksDBException {
         byte[] target = start;
-        for (String failure; (failure = attemptSeek(target)) != null; ) {
+        for (Failure failure; (failure = attemptSeek(target)) != null; ) {
             target = findEndOfFailure(target, failure);
         }
         if (!Arrays.equals(target, start)) {
@@ -99,8 +129,8 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
         return KeySpan.isBefore(candidate, span.end());
     }
 
-    /** Returns a description of the damaged block that a seek meets, or null if it succeeds or is outside the span. */
-    private @Nullable String attemptSeek(byte[] target) throws RocksDBException {
+    /** Returns the damaged block that a seek meets, or null if it succeeds or is outside the span. */
+    private @Nullable Failure attemptSeek(byte[] target) throws RocksDBException {
         cancellationCheck.run();
         try {
             if (isInSpan(target)) {
@@ -113,14 +143,16 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
             // A failed iterator can repeat its error in an intact block.
             iterator.close();
             iterator = iteratorFactory.get();
-            return CHECKSUM_VALUE
-                    .matcher(String.valueOf(exception.getMessage()))
-                    .replaceAll("");
+            failedTableNames.addAll(RocksErrors.findTableNames(exception));
+            return Failure.parseFailure(exception);
         }
     }
 
-    /** Returns the successor of the greatest key whose seek has the {@code failure} of {@code start}, found byte by byte. */
-    private byte[] findEndOfFailure(byte[] start, String failure) throws RocksDBException {
+    /**
+     * Returns the successor of the greatest key whose seek has the {@code failure} of {@code start}, found byte by byte. If the
+     * next block is damaged too, any key in that one will do.
+     */
+    private byte[] findEndOfFailure(byte[] start, Failure failure) throws RocksDBException {
         byte[] failingKey = start;
         for (int index = 0; index < MAX_PROBE_BYTES; index++) {
             int failingByte = index < failingKey.length ? Byte.toUnsignedInt(failingKey[index]) : -1;
@@ -131,7 +163,11 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
                     probeByte = (failingByte + passingByte) / 2) {
                 byte[] probe = Arrays.copyOf(failingKey, index + 1);
                 probe[index] = (byte) probeByte;
-                if (failure.equals(attemptSeek(probe))) {
+                Failure probeFailure = attemptSeek(probe);
+                if (probeFailure != null && probeFailure.isBlockAfter(failure)) {
+                    return probe;
+                }
+                if (failure.equals(probeFailure)) {
                     failingByte = probeByte;
                     failingKey = probe;
                 } else {

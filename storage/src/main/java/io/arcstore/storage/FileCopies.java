@@ -13,12 +13,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Second copies of the bytes whose damage would cost more than one block of documents: the manifest, the metadata tables,
- * and the tail of each document table. A copy follows its original by moments. See journal/table-salvage.md.
+ * and the tail of each document table. See journal/table-salvage.md.
  */
 final class FileCopies {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileCopies.class);
 
     private final Path copyDirectory;
+
+    /** Guarded by this. */
+    private long copiedManifestBytes;
 
     FileCopies(Path databaseDirectory) {
         copyDirectory = databaseDirectory.resolve("copies");
@@ -78,10 +81,14 @@ final class FileCopies {
             wasManifestDamaged = restoreManifest(files.manifest());
             DurableFiles.createDirectories(copyDirectory);
             deleteObsoleteCopies(files);
-            copyManifest(files.manifest());
+            if (files.manifestBytes() != copiedManifestBytes
+                    || !getCopy(files.manifest()).isCopyIntact()) {
+                copyManifest(files.manifest());
+                copiedManifestBytes = files.manifestBytes();
+            }
             for (TableFile table : files.tables()) {
                 if (!getCopy(table.path()).exists()) {
-                    copyTable(table);
+                    copyTable(table.path(), table.isMetadata());
                 }
             }
         } catch (IOException exception) {
@@ -90,13 +97,29 @@ final class FileCopies {
         return wasManifestDamaged;
     }
 
+    /** After a failure, {@link #updateCopies} tries again. Only one thread copies each table. */
+    void copyTable(Path table, boolean isMetadata) {
+        try (TableReader reader = new TableReader(table)) {
+            DurableFiles.createDirectories(copyDirectory);
+            getCopy(table).writeCopy(isMetadata ? 0 : reader.getTailOffset());
+        } catch (RocksDBException | NoSuchFileException exception) {
+            LOGGER.debug("Table {} gets no copy, because it is damaged or was compacted", table, exception);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot copy table {} to {}: {}", table, copyDirectory, exception.toString());
+        }
+    }
+
     private void deleteObsoleteCopies(LiveFiles files) throws IOException {
         Set<Path> obsoleteCopies = new HashSet<>(DurableFiles.listFiles(copyDirectory, "*"));
         obsoleteCopies.remove(getCopy(files.manifest()).copy());
         files.tables()
                 .forEach(table -> obsoleteCopies.remove(getCopy(table.path()).copy()));
         for (Path copy : obsoleteCopies) {
-            Files.delete(copy);
+            // The table of a running flush or compaction is not live yet.
+            String name = String.valueOf(copy.getFileName()).replaceFirst("\\.copy.*", "");
+            if (!name.endsWith(TableFile.SUFFIX) || Files.notExists(copyDirectory.resolveSibling(name))) {
+                Files.deleteIfExists(copy);
+            }
         }
     }
 
@@ -108,14 +131,6 @@ final class FileCopies {
             // In the place of a lost manifest, an outdated one would make RocksDB delete the newer tables.
             Files.deleteIfExists(copy.copy());
             throw exception;
-        }
-    }
-
-    private void copyTable(TableFile table) throws IOException {
-        try (TableReader reader = new TableReader(table.path())) {
-            getCopy(table.path()).writeCopy(table.isMetadata() ? 0 : reader.getTailOffset());
-        } catch (RocksDBException | NoSuchFileException exception) {
-            LOGGER.debug("Table {} gets no copy, because it is damaged or was compacted", table.path(), exception);
         }
     }
 }

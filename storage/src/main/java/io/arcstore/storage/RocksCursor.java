@@ -34,6 +34,8 @@ final class RocksCursor implements DocumentCursor {
     private RocksIterator iterator;
     private @Nullable Position pendingBoundary;
     private @Nullable Position position;
+    /** A failed iterator must not move again. */
+    private @Nullable RuntimeException failure;
 
     /** @param tombstoneListener receives the first long run of tombstones that the cursor steps over */
     RocksCursor(
@@ -62,6 +64,9 @@ final class RocksCursor implements DocumentCursor {
 
     @Override
     public @Nullable Position advance() {
+        if (failure != null) {
+            throw failure;
+        }
         Position boundary = pendingBoundary;
         pendingBoundary = null;
         try {
@@ -72,7 +77,8 @@ final class RocksCursor implements DocumentCursor {
             }
             return position;
         } catch (RocksDBException exception) {
-            throw database.reportFailure(exception);
+            failure = database.reportFailure(exception);
+            throw failure;
         }
     }
 

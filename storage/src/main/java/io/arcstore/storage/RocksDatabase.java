@@ -45,7 +45,7 @@ final class RocksDatabase implements AutoCloseable {
     private final DBOptions databaseOptions;
     private final List<ColumnFamilyDescriptor> families;
     private final WriteOptions writeOptions;
-    private final RocksEventListener listener = new RocksEventListener();
+    private final RocksEventListener listener;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     /** Keeps an update of the copies from using an older list of files than the previous one. */
@@ -63,6 +63,7 @@ final class RocksDatabase implements AutoCloseable {
         this.directory = directory;
         this.disk = disk;
         copies = new FileCopies(directory);
+        listener = new RocksEventListener(copies);
         options = new RocksOptions(memoryBudgetBytes, disk.getTotalBytes());
         databaseOptions = options.createDatabaseOptions(isCreationAllowed).setListeners(List.of(listener));
         families = List.of(
@@ -140,7 +141,7 @@ final class RocksDatabase implements AutoCloseable {
             return RocksErrors.toFatalError(exception);
         }
         listener.reportDamage(exception);
-        return new DamagedDataException("a table file is damaged: " + exception.getMessage());
+        return new DamagedDataException("a block of a table file is unreadable");
     }
 
     void reportDamageOrThrow(RocksDBException exception) throws RocksDBException {
@@ -156,9 +157,15 @@ final class RocksDatabase implements AutoCloseable {
     void flushMemtables(boolean isBlocking) throws RocksDBException {
         getAccessLock().lock();
         try (FlushOptions flushOptions = new FlushOptions()) {
-            rocks().flush(
-                            flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true),
-                            List.of(documents(), metadata()));
+            flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true);
+            rocks().flush(flushOptions, List.of(documents(), metadata()));
+            // RocksDB 11.8 can wait for each family with the memtable id of the other. If only one has changed since a
+            // flush that
+            // is still running, it then returns with that flush. Whatever a second call waits for is not older than
+            // ours.
+            if (isBlocking && rocks().getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0) {
+                rocks().flush(flushOptions, List.of(documents(), metadata()));
+            }
         } finally {
             getAccessLock().unlock();
         }

@@ -143,6 +143,8 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     public void flush(Runnable onDurable) {
         writer.submitTask(() -> flusher.submitTask(() -> {
             disk.runWithSpace(() -> database.flushMemtables(true));
+            // The log must keep these batches until their record in the manifest has a copy.
+            var _ = database.updateCopies();
             dispatcher.dispatchCallback(onDurable);
         }));
     }

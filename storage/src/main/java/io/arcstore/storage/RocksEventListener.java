@@ -1,5 +1,6 @@
 package io.arcstore.storage;
 
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.CompactionJobInfo;
@@ -10,12 +11,15 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.TableFileCreationInfo;
 import org.rocksdb.TableFileCreationReason;
+import org.rocksdb.TableFileDeletionInfo;
 
 /**
- * Passes on the results of the background jobs of RocksDB, which ignores their failures without its paranoid checks. It does
- * not use {@code onBackgroundError}, because the Java binding has no constant for a flush without a write-ahead log.
+ * Copies each table before the manifest names it, and passes on the results of the background jobs, whose failures RocksDB
+ * ignores without its paranoid checks. It does not use
+ * {@code onBackgroundError}, because the Java binding has no constant for a flush without a write-ahead log.
  */
 final class RocksEventListener extends AbstractEventListener {
+    private final FileCopies copies;
     private volatile @Nullable Handler handler;
 
     /** Its methods run on any thread, and must not block. */
@@ -28,12 +32,14 @@ final class RocksEventListener extends AbstractEventListener {
         void onFailure(RocksDBException exception);
     }
 
-    RocksEventListener() {
+    RocksEventListener(FileCopies copies) {
         super(
                 EnabledEventCallback.ON_TABLE_FILE_CREATED,
+                EnabledEventCallback.ON_TABLE_FILE_DELETED,
                 EnabledEventCallback.ON_FLUSH_COMPLETED,
                 EnabledEventCallback.ON_COMPACTION_COMPLETED,
                 EnabledEventCallback.ON_EXTERNAL_FILE_INGESTED);
+        this.copies = copies;
     }
 
     /** Earlier events are dropped. A failed job is repeated. */
@@ -49,9 +55,19 @@ final class RocksEventListener extends AbstractEventListener {
 
     @Override
     public void onTableFileCreated(TableFileCreationInfo creation) {
-        if (creation.getReason() == TableFileCreationReason.FLUSH) {
-            reportIfFailure(new RocksDBException(creation.getStatus()));
+        RocksDBException result = new RocksDBException(creation.getStatus());
+        if (RocksErrors.hasStatus(result, Status.Code.Ok)) {
+            copies.copyTable(
+                    Path.of(creation.getFilePath()),
+                    !creation.getColumnFamilyName().equals("default"));
+        } else if (creation.getReason() == TableFileCreationReason.FLUSH) {
+            reportIfFailure(result);
         }
+    }
+
+    @Override
+    public void onTableFileDeleted(TableFileDeletionInfo deletion) {
+        reportFilesChanged();
     }
 
     @Override

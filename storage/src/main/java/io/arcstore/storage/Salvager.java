@@ -65,7 +65,11 @@ final class Salvager implements AutoCloseable {
 
     /** Deletes the removed tables, unless a mark remains. Any thread may call it. */
     void releaseRetainedTables() {
-        salvageThread.submitTask(this::deleteRetainedTables);
+        salvageThread.submitTask(() -> {
+            if (Files.exists(retentionDirectory)) {
+                runRound(new HashSet<>());
+            }
+        });
     }
 
     /** The dispatcher must be stopped first. */
@@ -78,7 +82,7 @@ final class Salvager implements AutoCloseable {
 
     synchronized void addSuspects(List<String> names) {
         if (suspectNames.isEmpty() && !names.isEmpty()) {
-            salvageThread.submitTask(this::runRound);
+            salvageThread.submitTask(() -> runRound(takeSuspects()));
         }
         suspectNames.addAll(names);
     }
@@ -108,8 +112,7 @@ final class Salvager implements AutoCloseable {
         return damagedCount + (database.updateCopies() ? 1 : 0);
     }
 
-    private void runRound() throws IOException, RocksDBException, InterruptedException {
-        Set<String> names = takeSuspects();
+    private void runRound(Set<String> names) throws IOException, RocksDBException, InterruptedException {
         if (names.remove(UNKNOWN_TABLE)) {
             addDamagedTables(names);
             pauseUnlessClosed(names.isEmpty() ? RETRY_DELAY_NANOS : 0);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -43,6 +44,7 @@ final class TableSalvage {
     private final Runnable cancellationCheck;
     private final List<byte[]> keysToRewrite = new ArrayList<>();
     private final List<KeyRange> rangesToMark = new ArrayList<>();
+    private final Set<String> failedTableNames = new HashSet<>();
     private long pendingBytes;
 
     private interface SpanTask {
@@ -131,6 +133,7 @@ final class TableSalvage {
                     shadowKey = readKey(shadow);
                 }
             }
+            failedTableNames.addAll(scan.getFailedTableNames());
             return scan.getSkippedSpans();
         }
     }
@@ -142,7 +145,8 @@ final class TableSalvage {
             // An intact block of one damaged table can lie in the span that another has made unreadable.
             List<DamageSkippingScan<?>> tableScans = new ArrayList<>();
             for (TableFile table : tables) {
-                TableReader reader = table.keys().overlaps(span) ? openUnlessDamaged(table) : null;
+                boolean isOnlyCause = failedTableNames.equals(Set.of(table.getName()));
+                TableReader reader = table.keys().overlaps(span) && !isOnlyCause ? openUnlessDamaged(table) : null;
                 if (reader != null) {
                     var scan = new DamageSkippingScan<>(
                             () -> reader.openIterator(options), SstFileReaderIterator::key, span, cancellationCheck);

@@ -207,7 +207,7 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
         Map<String, String> metadata = new TreeMap<>();
         store.loadMetadata((key, value) ->
                 metadata.put(HexFormat.of().formatHex(key), HexFormat.of().formatHex(value)));
-        assertThat(metadata).isEqualTo(expectedMetadata);
+        assertThat(metadata).containsExactlyInAnyOrderEntriesOf(expectedMetadata);
     }
 
     private List<Interval> listMarks(int lane) {

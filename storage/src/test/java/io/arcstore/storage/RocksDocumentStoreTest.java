@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.PerfContext;
 import org.rocksdb.PerfLevel;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksDocumentStoreTest extends DocumentStoreContract {
     @TempDir
@@ -79,6 +80,25 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
         assertThat(batchCount).isBetween(1, 29);
         assertThat(scanVersions(store, 0, Interval.ALL, false)).hasSize(1000 * batchCount);
         assertThat(awaitExactUsage(ARC_ID).documentCount()).isEqualTo(1000L * batchCount);
+    }
+
+    @Test
+    void flushOfMetadataIsDurableWhileAFlushOfDocumentsRuns() throws RocksDBException {
+        byte[] value = new byte[1 << 20];
+        new Random(1).nextBytes(value);
+        for (int index = 0; index < 12; index++) {
+            // The memtable ids of the two column families then differ.
+            writeBatch(List.of(new PutMetadata(new byte[] {0}, new byte[0])));
+            awaitCallback(store::flush);
+            writeBatch(createIncompressiblePuts(0, 2000));
+            openStore.getDatabase().flushMemtables(false);
+            store.write(List.of(new PutMetadata(new byte[] {0}, value)), () -> {});
+            awaitCallback(store::flush);
+
+            reopenStore();
+
+            assertThat(loadMetadata().getFirst().length()).as("round %d", index).isGreaterThan(value.length);
+        }
     }
 
     @Test
