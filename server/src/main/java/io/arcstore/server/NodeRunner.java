@@ -9,7 +9,7 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a node until it is stopped or fails. Corrupt data is quarantined once, and the node then restarts empty. */
+/** Runs a node until it is stopped or fails. If its stores cannot contain some damage, they are quarantined once and it restarts empty. */
 public final class NodeRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeRunner.class);
 
@@ -33,7 +33,7 @@ public final class NodeRunner {
                 }
                 LOGGER.error(
                         "Corrupt data: {}. The stores were moved to {}, and the node restarts empty to be rebuilt by its peers."
-                                + " Check the disk. Delete that directory only after 'arcstore status' shows no backlog.",
+                                + " Check the disk. That directory may hold the only copy of documents: delete it only after 'arcstore status' shows every arc available and no backlog.",
                         cause.getMessage(),
                         directory.quarantine());
                 runServer(directory);

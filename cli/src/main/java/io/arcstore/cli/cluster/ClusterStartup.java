@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,6 +69,22 @@ final class ClusterStartup implements AutoCloseable {
             });
             return pending.isEmpty();
         });
+    }
+
+    /** Waits until each node has the state of an existing cluster, and fails at once if none has it. */
+    void awaitMembers(List<String> addresses) {
+        Set<Long> epochs = new HashSet<>();
+        awaitNodes(addresses, status -> {
+            epochs.add(status.epoch());
+            return true;
+        });
+        if (epochs.equals(Set.of(0L))) {
+            throw new ArcstoreException(
+                    ErrorCode.UNAVAILABLE,
+                    "no node has the data of this cluster: it was deleted, or moved to 'quarantine-*' in the data directories."
+                            + " Restore a backup into a cluster in another directory");
+        }
+        awaitNodes(addresses, status -> status.epoch() > 0);
     }
 
     /**

@@ -180,7 +180,11 @@ public final class LocalCluster {
                 current -> processes.launchGateway(processes.launchNodes(current, _ -> true, isCreated)));
         try (ClusterStartup startup = openStartup()) {
             try {
-                startup.awaitNodes(file.seeds(), status -> !isCreated || status.epoch() > 0);
+                if (isCreated) {
+                    startup.awaitMembers(file.seeds());
+                } else {
+                    startup.awaitNodes(file.seeds(), _ -> true);
+                }
                 startup.awaitGateway(file.gateway() + "/health");
             } catch (ArcstoreException failure) {
                 if (isNew) {
