@@ -19,7 +19,12 @@ public record Placement(
         @Nullable Move move,
         @Nullable Split split) {
     public boolean isFencePending() {
-        return desiredFence.epoch() > arc.fence().epoch();
+        return isFencePending(arc);
+    }
+
+    /** Returns whether a replica with the descriptor {@code applied} has still to commit the desired fence. */
+    public boolean isFencePending(Arc applied) {
+        return desiredFence.epoch() > applied.fence().epoch();
     }
 
     /** Returns whether a move or a split is pending. */

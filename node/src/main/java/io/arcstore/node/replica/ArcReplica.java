@@ -404,7 +404,7 @@ public final class ArcReplica {
         }
         Split split = placement.split();
         Command order;
-        if (placement.desiredFence().epoch() > current.getArc().fence().epoch()) {
+        if (placement.isFencePending(current.getArc())) {
             order = new Command.SetFence(placement.desiredFence());
         } else if (split != null && split.epoch() > current.getArc().splitEpoch()) {
             order = new Command.SplitArc(split, raft.getSelf());

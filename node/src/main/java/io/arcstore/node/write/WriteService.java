@@ -2,7 +2,6 @@ package io.arcstore.node.write;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Fence;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
@@ -106,16 +105,18 @@ public final class WriteService {
             Command command = createCommand(write);
             budget.acquire(
                     heapBytes,
-                    () -> context.store()
-                            .computeOffLoop(
-                                    () -> {
-                                        encodedCommand = write.isCrossArc() ? null : Command.CODEC.encode(command);
-                                        return WriteValidator.findRefusal(write, rootDepths);
-                                    },
-                                    refusal -> {
-                                        budget.release(heapBytes);
-                                        onValidated(refusal);
-                                    }));
+                    () -> context.store().computeOffLoop(() -> validateAndEncode(command, rootDepths), refusal -> {
+                        budget.release(heapBytes);
+                        onValidated(refusal);
+                    }));
+        }
+
+        private Optional<Outcome.Refused> validateAndEncode(Command command, RootDepths rootDepths) {
+            Optional<Outcome.Refused> refusal = WriteValidator.findRefusal(write, rootDepths);
+            if (refusal.isEmpty() && !write.isCrossArc()) {
+                encodedCommand = Command.CODEC.encode(command);
+            }
+            return refusal;
         }
 
         private Command createCommand(Request.Write logged) {
@@ -242,8 +243,7 @@ public final class WriteService {
             }
             Placement placement = replica.findPlacement();
             Arc arc = machine.getArc();
-            boolean isFencePending = placement != null
-                    && placement.desiredFence().epoch() > arc.fence().epoch();
+            boolean isFencePending = placement != null && placement.isFencePending(arc);
             boolean isSplitPending = placement != null
                     && placement.split() != null
                     && placement.split().epoch() > arc.splitEpoch();
@@ -256,10 +256,8 @@ public final class WriteService {
 
         private boolean isFenced(ArcStateMachine machine) {
             Placement placement = replica.findPlacement();
-            Fence applied = machine.getArc().fence();
-            return (placement != null && placement.desiredFence().epoch() > applied.epoch()
-                            ? placement.desiredFence()
-                            : applied)
+            Arc arc = machine.getArc();
+            return (placement != null && placement.isFencePending(arc) ? placement.desiredFence() : arc.fence())
                     .isClosed();
         }
 

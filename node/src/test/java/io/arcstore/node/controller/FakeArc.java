@@ -42,7 +42,7 @@ final class FakeArc {
                 && gainedNodes.stream().noneMatch(downNodes::contains)) {
             movedBytes += gainedNodes.size() * usage.byteCount();
             descriptor = descriptor.withOwners(row.getTargetOwners(), row.move().epoch());
-        } else if (row.desiredFence().epoch() > descriptor.fence().epoch()) {
+        } else if (row.isFencePending(descriptor)) {
             descriptor = descriptor.withFence(row.desiredFence());
         }
         return List.of();
