@@ -44,7 +44,7 @@ class StatusQueryTest {
             String unusedAddress, @Nullable String nodeId, long callId, Request unusedRequest) {
         lastHandshakeEndNanos = Math.max(lastHandshakeEndNanos, scheduler.getNanos()) + HANDSHAKE_NANOS;
         Response status = new Response.NodeStatus(
-                Objects.requireNonNull(nodeId), "test", 1, 0, List.of(), List.of(), null, 0, null);
+                Objects.requireNonNull(nodeId), "test", 1, 0, List.of(), List.of(), null, 0, null, null);
         scheduler.schedule(lastHandshakeEndNanos - scheduler.getNanos(), () -> router.onResponse(callId, status));
     }
 }

@@ -42,6 +42,7 @@ import io.arcstore.node.write.WriteService;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.CredentialRequest;
+import io.arcstore.protocol.DiskSpace;
 import io.arcstore.protocol.EncodedReport;
 import io.arcstore.protocol.NodeHealth;
 import io.arcstore.protocol.PeerFrame;
@@ -139,7 +140,7 @@ public final class Node implements NodeEndpoint {
         audit = new LeadershipAudit(context, replicas);
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
         snapshotSender = new SnapshotSender(context, replicas, readLatency);
-        logRetention = new LogRetention(replicas, snapshotSender, options.retainedLogBytes());
+        logRetention = new LogRetention(peers, replicas, snapshotSender, options.retainedLogBytes());
         resultEviction = new ResultEviction(context, replicas);
         snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
         repair = new RepairService(context, replicas, snapshotReceiver);
@@ -369,10 +370,12 @@ public final class Node implements NodeEndpoint {
     }
 
     private void sendHeartbeats() {
+        DiskSpace space = context.log().getDiskSpace();
         NodeHealth health = new NodeHealth(
                 context.log().isStalled() || context.store().isStalled(),
-                context.log().isDiskFull(),
-                isStopping);
+                space.isFull(),
+                isStopping,
+                space.isCritical());
         if (!health.equals(NodeHealth.HEALTHY)) {
             activity.recordActivity();
         }

@@ -44,7 +44,8 @@ final class StatusCollector {
                 statuses,
                 Release.CURRENT,
                 context.topology().getDurableRequiredVersion(),
-                topology == null ? null : historyGuard.collectEvidence());
+                topology == null ? null : historyGuard.collectEvidence(),
+                context.log().getDiskSpace());
     }
 
     /** Counts what is left to delete, and 1 for a replica without a state: only {@link Backlog} knows its size. */

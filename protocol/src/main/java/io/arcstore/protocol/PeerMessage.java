@@ -2,6 +2,7 @@ package io.arcstore.protocol;
 
 import io.arcstore.model.Position;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Tag;
 import io.arcstore.raft.RaftMessage;
 import java.util.List;
@@ -44,6 +45,7 @@ public sealed interface PeerMessage {
      * Asks for the next chunk of a snapshot. The first request of a transfer has no {@code after}.
      *
      * @param minIndex 0, or the index of a committed entry of the term {@code minTerm} that the snapshot must include
+     * @param maxBytes 0 ends the transfer
      */
     @Tag(9623)
     record SnapshotRequest(
@@ -59,6 +61,7 @@ public sealed interface PeerMessage {
      *
      * @param areReadsSlow whether the reads of clients on the source are slow, so that the receiver should yield
      * @param isUrgent whether the receiver must not yield, because the source could not keep the log tail for that long
+     * @param arcBytes the current size of the arc on the source
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Tag(62353)
@@ -70,7 +73,8 @@ public sealed interface PeerMessage {
             byte[] header,
             ScanResult content,
             boolean areReadsSlow,
-            boolean isUrgent)
+            boolean isUrgent,
+            @OptionalField(1) long arcBytes)
             implements PeerMessage {}
 
     /** Asks for a {@link TopologyUpdate}. */

@@ -104,7 +104,8 @@ public sealed interface Response
             List<ReplicaStatus> replicas,
             @OptionalField(1) @Nullable Release release,
             @OptionalField(2) int durableRequiredVersion,
-            @OptionalField(11) @Nullable StalenessEvidence stalenessEvidence)
+            @OptionalField(11) @Nullable StalenessEvidence stalenessEvidence,
+            @OptionalField(3) @Nullable DiskSpace diskSpace)
             implements Response {}
 
     /** Success without a result. */

@@ -48,6 +48,7 @@ final class ProcessCounters {
                 status.replicas(),
                 status.release(),
                 status.durableRequiredVersion(),
-                status.stalenessEvidence());
+                status.stalenessEvidence(),
+                status.diskSpace());
     }
 }

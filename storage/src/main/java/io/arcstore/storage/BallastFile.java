@@ -15,13 +15,23 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** A file without content that keeps disk space from other programs. It is allocated, never written or read. */
-record BallastFile(Path path) {
+public record BallastFile(Path path) {
     static final String NAME = "ballast";
+
+    /** The manifest and options of RocksDB, a log segment, and the first election of each arc. */
+    private static final long BYTES_PER_START = 2 << 20;
 
     private static final int O_WRONLY = 1;
     private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
     private static final MethodHandle POSIX_FALLOCATE = linkFunction("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
+
+    /** Releases as much of the ballast in {@code dataDirectory}, if it has one, as a start of its node lacks. */
+    public static void releaseForStart(Path dataDirectory) throws IOException {
+        BallastFile ballast = new BallastFile(dataDirectory.resolve(NAME));
+        long missingBytes = Math.max(0, BYTES_PER_START - dataDirectory.toFile().getUsableSpace());
+        ballast.resizeTo(Math.max(0, ballast.getByteCount() - missingBytes));
+    }
 
     long getByteCount() {
         return path.toFile().length();

@@ -137,7 +137,7 @@ public final class DataDirectory implements AutoCloseable {
             if (isNew && documents.hasStoredBatches()) {
                 throw new CorruptDataException("the log in " + logDirectory + " is missing, but documents exist");
             }
-            stores = new Stores(SegmentLogStore.open(logDirectory, eventLoop, onFatalError), documents);
+            stores = new Stores(SegmentLogStore.open(logDirectory, disk, eventLoop, onFatalError), documents);
             return stores;
         } catch (IOException | RuntimeException exception) {
             documents.close();

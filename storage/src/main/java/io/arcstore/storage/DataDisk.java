@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +22,12 @@ import org.slf4j.LoggerFactory;
 final class DataDisk implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDisk.class);
 
-    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long AMPLE_SPACE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration DELAY_AFTER_FAILURE = Duration.ofSeconds(1);
     private static final long RELEASE_STEP_BYTES = 1 << 20;
 
     /** Only a start gets this part of the ballast. */
     private static final long START_BALLAST_BYTES = 6 << 20;
-
-    /** The manifest and options of RocksDB, a log segment, and the first election of each arc. */
-    private static final long BYTES_PER_START = 2 << 20;
 
     private final Path directory;
     private final FileStore fileStore;
@@ -59,8 +56,8 @@ final class DataDisk implements AutoCloseable {
     }
 
     static DataDisk open(Path directory) throws IOException {
+        BallastFile.releaseForStart(directory);
         DataDisk disk = new DataDisk(directory);
-        disk.releaseBallast(BYTES_PER_START - disk.fileStore.getUsableSpace(), 0);
         Thread.ofPlatform().name("arcstore-disk").daemon().start(disk::pollUntilClosed);
         return disk;
     }
@@ -115,7 +112,7 @@ final class DataDisk implements AutoCloseable {
                     LOGGER.error("The disk of {} has no free byte. Writes and deletes wait for space.", directory);
                     hasWaited = true;
                 }
-                LockSupport.parkNanos(POLL_NANOS);
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
         }
     }
@@ -128,6 +125,11 @@ final class DataDisk implements AutoCloseable {
         });
     }
 
+    /** Releases the ballast that holds temporary space. The next measurement takes back all but the headroom. */
+    void releaseTemporarySpace() {
+        var _ = releaseBallast(totalBytes, DiskBudget.MIN_BALLAST_BYTES);
+    }
+
     @Override
     public synchronized void close() {
         isClosed = true;
@@ -135,23 +137,23 @@ final class DataDisk implements AutoCloseable {
 
     private void pollUntilClosed() {
         while (!isClosed) {
-            LockSupport.parkNanos(applyBudget() ? AMPLE_SPACE_POLL_NANOS : POLL_NANOS);
+            LockSupport.parkNanos(applyBudget().toNanos());
         }
     }
 
-    /** Measures the disk and the store, resizes the ballast, and returns whether the space is ample. */
-    synchronized boolean applyBudget() {
+    /** Measures the disk and the store, resizes the ballast, and returns the time until that is due again. */
+    synchronized Duration applyBudget() {
         if (isClosed || storePoller == null) {
-            return false;
+            return RETRY_DELAY;
         }
         try {
             DiskBudget budget = measureBudget(storePoller.get());
             publishSpace(budget.toDiskSpace(space.isFull()));
             ballast.resizeTo(budget.getTargetBallastBytes());
-            return budget.hasAmpleSpace();
+            return budget.getPollInterval();
         } catch (IOException failure) {
             logFailure(failure);
-            return !isOutOfSpace(failure);
+            return isOutOfSpace(failure) ? RETRY_DELAY : DELAY_AFTER_FAILURE;
         }
     }
 

@@ -1,6 +1,7 @@
 package io.arcstore.storage;
 
 import io.arcstore.protocol.DiskSpace;
+import java.time.Duration;
 
 /**
  * Divides the unused space of a disk at one moment. The reserve consists of the store's temporary space, the minimum
@@ -11,12 +12,13 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
     static final long MIN_BALLAST_BYTES = 16 << 20;
 
     private static final long MAX_HEADROOM_BYTES = 1L << 30;
+    private static final long MAX_STEP_BYTES = 32 << 20;
 
     /** No program writes this much between two measurements. */
     private static final long AMPLE_BYTES = 16L << 30;
 
     /** Returns whether the disk is so far from full that the temporary space needs no protection yet. */
-    boolean hasAmpleSpace() {
+    private boolean hasAmpleSpace() {
         return getSpareBytes() > AMPLE_BYTES;
     }
 
@@ -25,21 +27,38 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
         long spareBytes = getSpareBytes();
         return new DiskSpace(
                 spareBytes,
-                (long) (Math.max(0, footprint.tableBytes() + spareBytes) * footprint.compressionRatio()),
-                spareBytes < (wasFull ? getHeadroomBytes() / 4 : 0));
+                footprint.computeCapacityBytes(spareBytes),
+                spareBytes < (wasFull ? getHeadroomBytes() / 4 : 0),
+                spareBytes < -getHeadroomBytes() / 2,
+                footprint.isBusy());
     }
 
-    /** The ballast holds the temporary space, releases what a busy store lacks, and grows only beyond the headroom. */
+    /**
+     * The ballast holds the temporary space. A busy store gets it in small steps, so that another program can take only one
+     * step. An idle store takes back only what exceeds the headroom, which leaves the steps of other nodes on this disk alone.
+     */
     long getTargetBallastBytes() {
-        long affordableBytes = freeBytes + ballastBytes - getHeadroomBytes();
+        long unusedBytes = freeBytes + ballastBytes;
         long targetBytes = footprint.isBusy()
-                ? Math.max(affordableBytes - footprint.temporaryBytes(), Math.min(ballastBytes, MIN_BALLAST_BYTES))
-                : Math.max(affordableBytes, ballastBytes);
-        return Math.min(targetBytes, MIN_BALLAST_BYTES + (hasAmpleSpace() ? 0 : footprint.temporaryBytes()));
+                ? Math.max(unusedBytes - getStepBytes(), Math.min(ballastBytes, MIN_BALLAST_BYTES))
+                : Math.max(unusedBytes - getHeadroomBytes(), ballastBytes);
+        return Math.min(targetBytes, MIN_BALLAST_BYTES + (hasAmpleSpace() ? 0 : footprint.getTemporaryBytes()));
+    }
+
+    /** Returns the time until the next measurement, in which a compaction must not use up the free space. */
+    Duration getPollInterval() {
+        if (hasAmpleSpace()) {
+            return Duration.ofSeconds(1);
+        }
+        return Duration.ofMillis(footprint.isBusy() && freeBytes < 4 * getStepBytes() ? 5 : 50);
+    }
+
+    private long getStepBytes() {
+        return Math.min(MAX_STEP_BYTES, getHeadroomBytes());
     }
 
     private long getSpareBytes() {
-        return freeBytes + ballastBytes - footprint.temporaryBytes() - MIN_BALLAST_BYTES - getHeadroomBytes();
+        return freeBytes + ballastBytes - footprint.getTemporaryBytes() - MIN_BALLAST_BYTES - getHeadroomBytes();
     }
 
     private long getHeadroomBytes() {

@@ -90,6 +90,7 @@ final class RocksImporter implements AutoCloseable {
         private final long arcId;
         private final int lane;
         private final Path file;
+        private volatile boolean isOutOfSpace;
         private volatile Usage usage = Usage.ZERO;
         private volatile Interval extent = Interval.ALL;
 
@@ -105,9 +106,23 @@ final class RocksImporter implements AutoCloseable {
         @Override
         public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
             workers.submitTask(() -> {
-                writeDocuments(documents, isLast);
+                try {
+                    writeDocuments(documents, isLast);
+                } catch (RocksDBException exception) {
+                    if (!DataDisk.isOutOfSpace(exception)) {
+                        throw exception;
+                    }
+                    // A table file cannot be continued after a failed write. The next attempt gets more space.
+                    isOutOfSpace = true;
+                    deleteFile();
+                }
                 dispatcher.dispatchCallback(onAppended);
             });
+        }
+
+        @Override
+        public boolean isOutOfSpace() {
+            return isOutOfSpace;
         }
 
         @Override

@@ -43,6 +43,7 @@ final class SegmentFiles {
     private static final int OFFSET_BITS = 40;
 
     private final Path directory;
+    private final DataDisk disk;
     private final ChannelOpener channelOpener;
     private final Consumer<Path> fileDeleter;
     private final Deque<Path> recycledFiles = new ArrayDeque<>();
@@ -70,11 +71,13 @@ final class SegmentFiles {
     }
 
     /** {@code fileDeleter} gets the files that are not recycled. Their names are never used again, so it may defer its work. */
-    SegmentFiles(Path directory, ChannelOpener channelOpener, Consumer<Path> fileDeleter) throws IOException {
+    SegmentFiles(Path directory, DataDisk disk, ChannelOpener channelOpener, Consumer<Path> fileDeleter)
+            throws IOException {
         this.directory = directory;
+        this.disk = disk;
         this.channelOpener = channelOpener;
         this.fileDeleter = fileDeleter;
-        DurableFiles.createDirectories(directory);
+        disk.runWithSpace(() -> DurableFiles.createDirectories(directory));
         NavigableSet<Long> sequences = listSequences(directory);
         if (!readManifest()) {
             if (!sequences.isEmpty()) {
@@ -162,13 +165,14 @@ final class SegmentFiles {
     SegmentWriter createSegment(long previousEndOffset) throws IOException {
         Path file = getFile(lastSequence + 1);
         if (!recycledFiles.isEmpty()) {
-            Files.move(recycledFiles.remove(), file, StandardCopyOption.ATOMIC_MOVE);
+            Path recycledFile = recycledFiles.remove();
+            disk.runWithSpace(() -> Files.move(recycledFile, file, StandardCopyOption.ATOMIC_MOVE));
         }
-        FileChannel channel = channelOpener.openChannel(file);
+        FileChannel channel = disk.retryWhileFull(() -> channelOpener.openChannel(file));
         try {
             var header = new SegmentHeader(
                     SegmentFormat.VERSION, lastSequence + 1, saltGenerator.nextLong(), previousEndOffset);
-            SegmentWriter writer = new SegmentWriter(channel, header, writeBuffer);
+            SegmentWriter writer = new SegmentWriter(channel, disk, header, writeBuffer);
             DurableFiles.syncPath(directory);
             lastSequence++;
             writeManifest();
@@ -242,8 +246,8 @@ final class SegmentFiles {
     }
 
     private void writeManifest() throws IOException {
-        DurableFiles.writeLines(
+        disk.runWithSpace(() -> DurableFiles.writeLines(
                 directory.resolve(MANIFEST_FILE),
-                List.of(MANIFEST_FORMAT, Long.toString(firstSequence), Long.toString(lastSequence)));
+                List.of(MANIFEST_FORMAT, Long.toString(firstSequence), Long.toString(lastSequence))));
     }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.arcstore.node.port.LogStore;
+import io.arcstore.protocol.DiskSpace;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
@@ -35,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentLogStore implements LogStore, AutoCloseable {
     /** A segment ends with the first group that reaches this offset. Starting the next one delays writes by four syncs. */
-    private static final long SEGMENT_BYTES = 64 << 20;
+    private static final long MAX_SEGMENT_BYTES = 64 << 20;
+
+    private static final long MIN_SEGMENT_BYTES = 1 << 20;
 
     private static final long MAX_SYNC_INTERVAL_NANOS = 2_000_000;
     private static final int RECORDS_PER_SECOND_AT_MAX_INTERVAL = 2000;
@@ -48,7 +51,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     private final CallbackDispatcher dispatcher;
     private final WorkerPool writer;
     private final WorkerPool deleter;
-    private final DiskSpaceMonitor diskSpace;
+    private final DataDisk disk;
 
     // Guarded by this. A commit task is queued whenever pendingGroup is not null.
     private @Nullable Group pendingGroup;
@@ -68,21 +71,29 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     private record Marker(long sequence, boolean isPurge) {}
 
     SegmentLogStore(
-            Path directory, long segmentBytes, SegmentFiles.ChannelOpener channelOpener, CallbackDispatcher dispatcher)
+            Path directory,
+            DataDisk disk,
+            long segmentBytes,
+            SegmentFiles.ChannelOpener channelOpener,
+            CallbackDispatcher dispatcher)
             throws IOException {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         this.dispatcher = dispatcher;
         deleter = new WorkerPool("arcstore-log-deleter", 1, dispatcher);
-        files = new SegmentFiles(directory, channelOpener, file -> deleter.submitTask(() -> Files.delete(file)));
+        this.disk = disk;
+        files = new SegmentFiles(directory, disk, channelOpener, file -> deleter.submitTask(() -> Files.delete(file)));
         writer = new WorkerPool("arcstore-log", 1, dispatcher);
-        diskSpace = new DiskSpaceMonitor(Files.getFileStore(directory), writer);
     }
 
-    static SegmentLogStore open(Path directory, Executor eventLoop, Consumer<Throwable> onFatalError)
+    static SegmentLogStore open(Path directory, DataDisk disk, Executor eventLoop, Consumer<Throwable> onFatalError)
             throws IOException {
         return new SegmentLogStore(
-                directory, SEGMENT_BYTES, SegmentFiles::openChannel, new CallbackDispatcher(eventLoop, onFatalError));
+                directory,
+                disk,
+                Math.clamp(disk.getTotalBytes() / 256, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
+                SegmentFiles::openChannel,
+                new CallbackDispatcher(eventLoop, onFatalError));
     }
 
     @Override
@@ -153,7 +164,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         writer.submitTask(() -> {
             Marker removed = Objects.requireNonNull(markers.remove(marker), () -> "unknown marker " + marker);
             files.releaseBefore(removed.sequence());
-            if (removed.isPurge()) {
+            if (removed.isPurge() || disk.getSpace().isFull()) {
                 files.deleteRecycledFiles();
             }
             deleter.submitTask(() -> dispatcher.dispatchCallback(onDeleted));
@@ -169,7 +180,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             // A write to a hole of a mapped file would kill the process if the disk were full.
             ByteBuffer zeros = ByteBuffer.allocate(16 * SegmentFormat.BLOCK_BYTES);
             while (channel.position() < byteCount) {
-                channel.write(zeros.clear());
+                disk.runWithSpace(() -> channel.write(zeros.clear()));
             }
             return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount).asLongBuffer();
         } catch (IOException exception) {
@@ -178,8 +189,13 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     }
 
     @Override
-    public boolean isDiskFull() {
-        return diskSpace.isDiskFull();
+    public long getMaxCheckpointBytes() {
+        return Math.max(MIN_SEGMENT_BYTES, disk.getTotalBytes() / 128);
+    }
+
+    @Override
+    public DiskSpace getDiskSpace() {
+        return disk.getSpace();
     }
 
     /** Stops the writer. Records whose callbacks have not run may be lost, as in a crash. */

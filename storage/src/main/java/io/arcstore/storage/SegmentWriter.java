@@ -27,6 +27,7 @@ final class SegmentWriter implements AutoCloseable {
     private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
     private final FileChannel channel;
+    private final DataDisk disk;
     private final SegmentFormat format;
     private final ByteBuffer buffer;
     private final ByteBuffer dataBlock = ByteBuffer.allocate(BLOCK_BYTES).position(PAYLOAD_OFFSET);
@@ -37,8 +38,9 @@ final class SegmentWriter implements AutoCloseable {
     private boolean isCommitBlockSynced = true;
 
     /** Starts the segment with a durable {@code header}. The channel may hold the contents of an older segment. */
-    SegmentWriter(FileChannel channel, SegmentHeader header, ByteBuffer buffer) throws IOException {
+    SegmentWriter(FileChannel channel, DataDisk disk, SegmentHeader header, ByteBuffer buffer) throws IOException {
         this.channel = channel;
+        this.disk = disk;
         this.format = new SegmentFormat(header.salt());
         this.buffer = buffer.clear();
         fileBytes = channel.size();
@@ -144,7 +146,7 @@ final class SegmentWriter implements AutoCloseable {
     private void writeBuffer() throws IOException {
         buffer.flip();
         while (buffer.hasRemaining()) {
-            bufferOffset += channel.write(buffer, bufferOffset);
+            bufferOffset += disk.retryWhileFull(() -> channel.write(buffer, bufferOffset));
         }
         buffer.clear();
     }

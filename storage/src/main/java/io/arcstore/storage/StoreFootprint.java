@@ -4,9 +4,22 @@ package io.arcstore.storage;
  * The disk space that the document store uses and needs.
  *
  * @param compressionRatio the logical bytes per byte of a table file
- * @param temporaryBytes the most that flushes and compactions write before they delete their inputs
+ * @param flushBytes what a flush of all memtables and a compaction of the metadata write
+ * @param maxCompactionBytes the input of the compactions that can run together, however large the tables are
  * @param isBusy whether a flush or a compaction is running or due
  */
-record StoreFootprint(long tableBytes, double compressionRatio, long temporaryBytes, boolean isBusy) {
-    static final StoreFootprint EMPTY = new StoreFootprint(0, 1, 0, false);
+record StoreFootprint(
+        long tableBytes, double compressionRatio, long flushBytes, long maxCompactionBytes, boolean isBusy) {
+    static final StoreFootprint EMPTY = new StoreFootprint(0, 1, 0, 0, false);
+
+    /** Returns the most that flushes and compactions write before they delete their inputs. */
+    long getTemporaryBytes() {
+        return flushBytes + Math.min(tableBytes, maxCompactionBytes);
+    }
+
+    /** Returns the logical size at which the tables and their compactions would take {@code addedBytes} more than now. */
+    long computeCapacityBytes(long addedBytes) {
+        long byteCount = Math.max(0, tableBytes + Math.min(tableBytes, maxCompactionBytes) + addedBytes);
+        return (long) (compressionRatio * (double) Math.max(byteCount / 2, byteCount - maxCompactionBytes));
+    }
 }

@@ -16,6 +16,9 @@ import org.rocksdb.RocksDBException;
 final class StoreSpaceMonitor implements AutoCloseable {
     private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** Well below the time after which a store counts as stalled. */
+    private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final RocksDatabase database;
     private final DataDisk disk;
     private final UsageTable usage;
@@ -23,6 +26,8 @@ final class StoreSpaceMonitor implements AutoCloseable {
     private final CallbackDispatcher dispatcher;
     private final WorkerPool flushRetrier;
     private final AtomicBoolean isFlushRequested = new AtomicBoolean();
+
+    private volatile boolean isBacklogLarge;
 
     // Guarded by disk.
     private TableStatistics tables = new TableStatistics(0, 0, 0);
@@ -50,10 +55,16 @@ final class StoreSpaceMonitor implements AutoCloseable {
     }
 
     /**
-     * Blocks the writer while all memtables are full, or a flush can make room for {@code batchBytes}. Inside RocksDB it would also block the request that repeats a failed
-     * flush.
+     * /**
+     * Blocks the writer while all memtables are full, or a flush can make room for {@code batchBytes}. Inside RocksDB it would
+     * also block the request that repeats a failed flush. It also delays the writer while the next compaction of level 0 would
+     * outgrow its share of the disk.
      */
     void awaitFreeMemtable(long batchBytes) throws RocksDBException {
+        long deadlineNanos = System.nanoTime() + MAX_BACKLOG_DELAY_NANOS;
+        while (isBacklogLarge && !disk.getSpace().isFull() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(FLUSH_POLL_NANOS);
+        }
         long maxBytes = database.options().getMaxMemtableTotalBytes() - batchBytes;
         while (!dispatcher.isStopped()
                 && database.rocks().getLongProperty("rocksdb.num-immutable-mem-table") > 0
@@ -100,15 +111,15 @@ final class StoreSpaceMonitor implements AutoCloseable {
             measuredVersion = version;
             tables = TableStatistics.measureTables(rocks);
         }
+        isBacklogLarge = tables.topLevelBytes() > disk.getTotalBytes() / 16;
         reclaimer.reportGarbage(
                 Horizon.measureHorizon(rocks), tables.fileBytes(), tables.estimateGarbageBytes(usage.sumPublished()));
         long metadataBytes = rocks.getLongProperty(metadata, "rocksdb.live-sst-files-size");
         return new StoreFootprint(
                 tables.fileBytes(),
                 tables.getCompressionRatio(),
-                rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables")
-                        + metadataBytes
-                        + database.options().getCompactionBytes(tables),
+                rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables") + metadataBytes,
+                database.options().getCompactionBytes(tables),
                 isFlushDue
                         || reclaimer.isBusy()
                         || rocks.getAggregatedLongProperty("rocksdb.compaction-pending") > 0

@@ -23,7 +23,9 @@ final class LogBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         Path directory = Path.of(arguments[0]);
-        try (var log = SegmentLogStore.open(directory, Runnable::run, Throwable::printStackTrace)) {
+        DurableFiles.createDirectories(directory);
+        try (var disk = DataDisk.open(directory);
+                var log = SegmentLogStore.open(directory, disk, Runnable::run, Throwable::printStackTrace)) {
             log.replay((_, _) -> {});
             measureAppends(log, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
         }

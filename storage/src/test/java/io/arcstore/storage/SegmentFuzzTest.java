@@ -130,7 +130,9 @@ class SegmentFuzzTest {
     private void writeSegment(int groupCount) throws IOException {
         groups.clear();
         var header = new SegmentHeader(SegmentFormat.VERSION, 1, random.nextLong(), 0);
-        try (var writer = new SegmentWriter(SegmentFiles.openChannel(file), header, SegmentWriter.allocateBuffer())) {
+        try (var disk = DataDisk.open(file.getParent());
+                var writer = new SegmentWriter(
+                        SegmentFiles.openChannel(file), disk, header, SegmentWriter.allocateBuffer())) {
             while (groups.size() < groupCount) {
                 contentBeforeLastGroup = Files.readAllBytes(file);
                 List<byte[]> records = random.ints(random.nextInt(1, 6), 0, 15)

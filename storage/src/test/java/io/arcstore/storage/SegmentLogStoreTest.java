@@ -33,6 +33,7 @@ class SegmentLogStoreTest extends LogStoreContract {
 
     private final TestEventLoop loop = new TestEventLoop();
     private CallbackDispatcher dispatcher;
+    private DataDisk disk;
     private SegmentLogStore openLog;
     private volatile FileChannel lastChannel;
 
@@ -41,7 +42,8 @@ class SegmentLogStoreTest extends LogStoreContract {
         try {
             crashLog();
             dispatcher = new CallbackDispatcher(loop, loop::recordFatalError);
-            openLog = new SegmentLogStore(directory, SEGMENT_BYTES, this::openChannel, dispatcher);
+            disk = DataDisk.open(directory);
+            openLog = new SegmentLogStore(directory, disk, SEGMENT_BYTES, this::openChannel, dispatcher);
             return openLog;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -57,6 +59,7 @@ class SegmentLogStoreTest extends LogStoreContract {
     @AfterEach
     void crashLog() throws IOException {
         if (openLog != null) {
+            disk.close();
             dispatcher.stop();
             openLog.close();
             openLog = null;
@@ -158,7 +161,7 @@ class SegmentLogStoreTest extends LogStoreContract {
             long offset = (random.nextInt(10) * BLOCK_BYTES + random.nextInt(48)) % Files.size(file);
             TestFiles.flipBit(file, offset, random.nextInt(8));
             ReplayTranscript transcript = new ReplayTranscript();
-            new SegmentFiles(directory, this::openChannel, _ -> {}).replaySegments(transcript);
+            new SegmentFiles(directory, disk, this::openChannel, _ -> {}).replaySegments(transcript);
 
             assertThat(transcript.events).as("%s at offset %d", file, offset).isEqualTo(records);
             Files.write(file, intactContent);

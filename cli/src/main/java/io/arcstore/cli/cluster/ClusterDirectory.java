@@ -4,6 +4,7 @@ import io.arcstore.cli.security.CertificateAuthority;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.client.options.PrivateFiles;
 import io.arcstore.client.options.TokenOptions;
+import io.arcstore.storage.BallastFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -91,7 +92,12 @@ final class ClusterDirectory {
     /** Applies {@code update} while no other command can, and returns the result. */
     ClusterFile updateFile(Update update) throws IOException {
         try (FileChannel _ = acquireLock()) {
-            ClusterFile file = update.apply(loadFile());
+            ClusterFile current = loadFile();
+            for (ClusterFile.Node node : current.nodes()) {
+                // The nodes share their disk with this file, which must be writable even if that disk is full.
+                BallastFile.releaseForStart(getDataDirectory(node.id()));
+            }
+            ClusterFile file = update.apply(current);
             file.save(path);
             return file;
         }

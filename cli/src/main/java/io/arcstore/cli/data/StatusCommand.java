@@ -9,6 +9,7 @@ import io.arcstore.model.Member;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.DiskSpace;
 import io.arcstore.server.gateway.json.ResultFields;
 import io.arcstore.server.gateway.json.StatusSummary;
 import java.util.Objects;
@@ -45,6 +46,12 @@ public final class StatusCommand extends ClientCommand {
         }
         if (status.isUpgradePending()) {
             lines.add("Upgrading: once every node runs the new release, run 'arcstore cluster finalize-upgrade'");
+        }
+        for (NodeReport node : status.nodes()) {
+            DiskSpace space = node.status() == null ? null : node.status().diskSpace();
+            if (space != null && space.isFull()) {
+                lines.add("Disk full: the arcs of " + node.member().id() + " refuse writes that add data");
+            }
         }
         summary.resumeBlockers()
                 .forEach(blocker -> lines.add("Resume is blocked by " + blocker.node() + ": " + blocker.reason()));

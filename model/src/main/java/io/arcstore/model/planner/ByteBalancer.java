@@ -120,8 +120,10 @@ final class ByteBalancer {
         if (Arrays.stream(copyset.owners).noneMatch(owner -> TransferSearch.isOnlyLink(copyset, donor, owner))) {
             return;
         }
+        long byteCount = copyset.arcs.stream().mapToLong(PlannedArc::getBytes).sum();
         layout.eligibleNodes.stream()
                 .filter(node -> copyset.canReplace(donor, node)
+                        && DiskRelief.hasRoom(node, byteCount)
                         && !TransferSearch.exceedsPeerLimit(layout, copyset, donor, node, true))
                 .min(Comparator.comparingLong((PlannedNode node) -> Arrays.stream(copyset.owners)
                                 .filter(owner -> owner.index != donor.index && node.sharedArcCounts[owner.index] == 0)

@@ -53,6 +53,7 @@ final class HotspotSpreader {
         layout.eligibleNodes.stream()
                 .filter(node -> (rule.shouldMove(arc.load, excessRates[donor.index], excessRates[node.index])
                                 || shouldSpread(arc, rootCounts, donor, node))
+                        && DiskRelief.hasRoom(node, arc.getBytes())
                         && arc.copyset.canReplace(donor, node))
                 .min(Comparator.comparing((PlannedNode node) ->
                                 TransferSearch.exceedsPeerLimit(layout, arc.copyset, donor, node, true))

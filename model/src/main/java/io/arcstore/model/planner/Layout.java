@@ -132,6 +132,7 @@ final class Layout {
     private static void updateOwners(PlannedArc arc, int sign) {
         for (PlannedNode owner : arc.copyset.owners) {
             owner.size += sign * arc.size;
+            owner.byteCount += sign * arc.getBytes();
             for (PlannedNode peer : arc.copyset.owners) {
                 if (peer.index != owner.index) {
                     owner.addSharedArcs(peer, sign);

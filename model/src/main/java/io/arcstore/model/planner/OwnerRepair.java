@@ -75,7 +75,11 @@ final class OwnerRepair {
     private void handOverReplicas(PlannedNode donor, PlannedNode successor) {
         for (Copyset copyset : List.copyOf(donor.copysets)) {
             if (!copyset.isFrozen() && copyset.canReplace(donor, successor)) {
-                List.copyOf(copyset.arcs).forEach(arc -> layout.moveReplica(arc, donor, successor));
+                for (PlannedArc arc : List.copyOf(copyset.arcs)) {
+                    if (DiskRelief.hasRoomForRepair(successor, arc.getBytes())) {
+                        layout.moveReplica(arc, donor, successor);
+                    }
+                }
             }
         }
     }
@@ -100,7 +104,10 @@ final class OwnerRepair {
         int leastConflicts = maxConflicts;
         for (PlannedNode node : layout.eligibleNodes) {
             int conflicts = copyset.countConflicts(node, donor);
-            if (conflicts <= leastConflicts && !copyset.hasOwner(node)) {
+            if (conflicts <= leastConflicts
+                    && !copyset.hasOwner(node)
+                    && DiskRelief.hasRoomForRepair(
+                            node, copyset.getSmallestArc().getBytes())) {
                 if (conflicts < leastConflicts) {
                     receivers.clear();
                     leastConflicts = conflicts;
@@ -115,7 +122,9 @@ final class OwnerRepair {
                     search.offerTransfer(copyset, donor, receiver);
                 }
             }
-            search.applyBest();
+            if (!search.applyBest()) {
+                return;
+            }
         }
     }
 }

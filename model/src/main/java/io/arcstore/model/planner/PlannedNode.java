@@ -17,10 +17,14 @@ final class PlannedNode {
     /** The number of arcs shared with each other node, by node index. */
     final int[] sharedArcCounts;
 
+    final long capacityBytes;
     final List<Copyset> copysets = new ArrayList<>();
     int peerCount;
     /** The sum of {@link PlannedArc#size} over the replicas of the node. */
     double size;
+
+    /** The sum of {@link PlannedArc#getBytes} over the replicas of the node. */
+    long byteCount;
 
     double initialSize;
     double targetSize;
@@ -32,6 +36,7 @@ final class PlannedNode {
         this.machineIndex = machineIndex;
         this.isEvacuating = member.isLeaving() || input.failedNodeIds().contains(member.id());
         this.isEligible = !isEvacuating && !input.avoidedNodeIds().contains(member.id());
+        this.capacityBytes = input.capacityBytes().getOrDefault(member.id(), Long.MAX_VALUE);
         this.sharedArcCounts = new int[nodeCount];
     }
 

@@ -47,6 +47,7 @@ public final class Planner {
         repair.evacuateNodes(input.replacements());
         if (input.isRebalancingAllowed()) {
             repair.separateOwners();
+            new DiskRelief(layout).relieveNodes();
             new HotspotSpreader(layout).spreadArcs();
             new ByteBalancer(layout).balanceNodes();
         }

@@ -32,7 +32,7 @@ final class ReplicaCountRepair {
     private void addOwners(PlannedArc arc) {
         List<PlannedNode> owners = new ArrayList<>(Arrays.asList(arc.copyset.owners));
         List<PlannedNode> candidates = new ArrayList<>(layout.eligibleNodes);
-        candidates.removeAll(owners);
+        candidates.removeIf(node -> owners.contains(node) || !DiskRelief.hasRoomForRepair(node, arc.getBytes()));
         if (owners.size() + candidates.size() < layout.replicationFactor) {
             return;
         }

@@ -88,7 +88,7 @@ final class TransferSearch {
             PlannedNode receiver,
             boolean isDirect) {
         double smallestSize = arcs.get(arcs.size() - 1).size;
-        if (!isImprovement(donor, receiver, smallestSize)) {
+        if (!isImprovement(donor, receiver, smallestSize) || !hasRoom(receiver, arcs.get(arcs.size() - 1))) {
             return;
         }
         boolean isBatch = canAbsorb(donor, receiver, smallestSize);
@@ -123,6 +123,7 @@ final class TransferSearch {
         int changeCount = layout.getChangeCount();
         for (PlannedArc arc : best.isBatch ? List.copyOf(best.arcs) : List.<PlannedArc>of()) {
             if (arc.size / 2 <= remainingSize
+                    && hasRoom(receiver, arc)
                     && canAbsorb(donor, receiver, arc.size)
                     && isImprovement(donor, receiver, arc.size)) {
                 layout.moveReplica(arc, donor, receiver);
@@ -180,6 +181,12 @@ final class TransferSearch {
         return margin == MANDATORY
                 || donor.getDeviation() - receiver.getDeviation()
                         > margin * size * (1 / donor.targetSize + 1 / receiver.targetSize) / 2;
+    }
+
+    private boolean hasRoom(PlannedNode receiver, PlannedArc arc) {
+        return margin == MANDATORY
+                ? DiskRelief.hasRoomForRepair(receiver, arc.getBytes())
+                : DiskRelief.hasRoom(receiver, arc.getBytes());
     }
 
     private boolean canAbsorb(PlannedNode donor, PlannedNode receiver, double size) {

@@ -39,6 +39,7 @@ final class ClusterModel {
     final List<Member> members;
     final Map<Long, Placement> placements = new TreeMap<>();
     final Map<Long, ArcLoad> loads = new TreeMap<>();
+    final Map<String, Long> capacityBytes = new TreeMap<>();
     private ClusterSettings settings;
 
     ClusterModel(int replicationFactor, List<Member> members) {
@@ -133,7 +134,7 @@ final class ClusterModel {
     }
 
     Plan createPlan() {
-        return Planner.plan(getTopology(), PlanInput.ofLoads(loads));
+        return Planner.plan(getTopology(), new PlanInput(loads, capacityBytes, Set.of(), Set.of(), Map.of(), true));
     }
 
     /** Completes plans until one is empty, and returns the bytes moved as a fraction of all replicas. */

@@ -145,7 +145,8 @@ class RebalancingTest {
         cluster.members.add(createMember(24, 1, 1));
 
         Plan plan = Planner.plan(
-                cluster.getTopology(), new PlanInput(cluster.loads, Set.of(), Set.of(), Map.of("n3", "n24"), true));
+                cluster.getTopology(),
+                new PlanInput(cluster.loads, Map.of(), Set.of(), Set.of(), Map.of("n3", "n24"), true));
 
         assertThat(plan.moves()).allMatch(move -> move.targetOwners().contains("n24"));
         assertThat(cluster.completePlan(plan)).isEqualTo(expectedBytes).isEqualTo(plan.movedBytes());
@@ -157,7 +158,8 @@ class RebalancingTest {
         Map<String, Double> bytesBefore = cluster.sumByNode(cluster::getBytes);
 
         long copiedBytes = cluster.completePlan(Planner.plan(
-                cluster.getTopology(), new PlanInput(cluster.loads, Set.of("n1"), Set.of("n2"), Map.of(), false)));
+                cluster.getTopology(),
+                new PlanInput(cluster.loads, Map.of(), Set.of("n1"), Set.of("n2"), Map.of(), false)));
 
         assertThat(copiedBytes).isEqualTo(bytesBefore.get("n1").longValue());
         assertThat(cluster.sumByNode(cluster::getBytes))

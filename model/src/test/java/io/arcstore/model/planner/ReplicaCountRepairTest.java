@@ -65,6 +65,7 @@ class ReplicaCountRepairTest {
 
     private static Plan planWithUnreachableNode(ClusterModel cluster, String nodeId) {
         return Planner.plan(
-                cluster.getTopology(), new PlanInput(cluster.loads, Set.of(), Set.of(nodeId), Map.of(), true));
+                cluster.getTopology(),
+                new PlanInput(cluster.loads, Map.of(), Set.of(), Set.of(nodeId), Map.of(), true));
     }
 }

@@ -1,8 +1,11 @@
 package io.arcstore.node.controller;
 
+import io.arcstore.model.format.OptionalField;
+import io.arcstore.protocol.DiskSpace;
 import io.arcstore.protocol.EncodedReport;
 import io.arcstore.protocol.ReplicaStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of an {@link EncodedReport}.
@@ -10,4 +13,8 @@ import java.util.List;
  * @param replicaCount how many replicas the node holds, led or not
  * @param ledArcs the replicas that lead their arcs
  */
-public record NodeReport(long backlogRecords, int replicaCount, List<ReplicaStatus> ledArcs) {}
+public record NodeReport(
+        long backlogRecords,
+        int replicaCount,
+        List<ReplicaStatus> ledArcs,
+        @OptionalField(1) @Nullable DiskSpace diskSpace) {}

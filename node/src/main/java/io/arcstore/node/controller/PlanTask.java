@@ -22,9 +22,13 @@ import org.jspecify.annotations.Nullable;
  * {@link #computePlan}, on a worker thread.
  */
 final class PlanTask {
+    /** Capacities are rounded, so that their noise does not make an idle cluster plan again. */
+    private static final int CAPACITY_PRECISION_BITS = 7;
+
     private final Topology topology;
     private final List<ReportTable.ArcEntry> arcEntries;
     private final List<ReplaceNode> replacements;
+    private final Map<String, Long> capacityBytes = new HashMap<>();
     private final Set<String> failedNodeIds = new HashSet<>();
     private final Set<String> unreachableNodeIds = new HashSet<>();
 
@@ -35,6 +39,11 @@ final class PlanTask {
         long rebuildDelayNanos =
                 TimeUnit.MILLISECONDS.toNanos(topology.getSettings().rebuildDelayMillis());
         for (Member member : topology.getCluster().members()) {
+            NodeReport report = reports.findReport(member.id());
+            if (report != null && report.diskSpace() != null) {
+                long byteCount = report.diskSpace().capacityBytes();
+                capacityBytes.put(member.id(), byteCount & (-Long.highestOneBit(byteCount) >> CAPACITY_PRECISION_BITS));
+            }
             if (reports.isDown(member.id(), rebuildDelayNanos)) {
                 failedNodeIds.add(member.id());
             } else if (reports.isDown(member.id(), 0)) {
@@ -59,8 +68,8 @@ final class PlanTask {
         }
         boolean isRebalancingAllowed =
                 topology.getCluster().isRebalancing() || !topology.getCluster().isDraining();
-        PlanInput input =
-                new PlanInput(loads, failedNodeIds, unreachableNodeIds, findSuccessors(), isRebalancingAllowed);
+        PlanInput input = new PlanInput(
+                loads, capacityBytes, failedNodeIds, unreachableNodeIds, findSuccessors(), isRebalancingAllowed);
         Plan plan = previous != null
                         && previous.topology().getEpoch() == topology.getEpoch()
                         && previous.input().equals(input)

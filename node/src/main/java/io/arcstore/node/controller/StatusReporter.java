@@ -75,7 +75,7 @@ public final class StatusReporter {
                 .map(this::omitKnownPieces)
                 .toList();
         NodeReport report =
-                new NodeReport(status.backlogRecords(), status.replicas().size(), ledArcs);
+                new NodeReport(status.backlogRecords(), status.replicas().size(), ledArcs, status.diskSpace());
         relay.sendOwnReport(new EncodedReport(
                 status.nodeId(), isPeriodic, 0, Codec.of(NodeReport.class).encode(report)));
     }

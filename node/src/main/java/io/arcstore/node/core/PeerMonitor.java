@@ -86,6 +86,11 @@ public final class PeerMonitor {
         return peer != null && peer.state.isReachable() && !peer.health.isStopping();
     }
 
+    public boolean isDiskCritical(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer != null && peer.health.isDiskCritical();
+    }
+
     public boolean isDiskFull(String peerId) {
         Peer peer = peers.get(peerId);
         return peer != null && peer.state.isReachable() && peer.health.isDiskFull();

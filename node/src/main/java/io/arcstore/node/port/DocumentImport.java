@@ -11,6 +11,9 @@ public interface DocumentImport {
     /** Adds documents in ascending order, after all earlier ones. Only {@link #abort} may precede {@code onAppended}. */
     void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended);
 
+    /** Returns whether an append has found the disk full, after which only {@link #abort} is allowed. */
+    boolean isOutOfSpace();
+
     /**
      * After the last append, adds the documents to the store and to the usage of their arc, in call order with the writes. None of their
      * positions may hold a document. Unlike a write, they can survive a crash that loses earlier, unflushed batches.

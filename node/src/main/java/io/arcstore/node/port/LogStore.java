@@ -1,12 +1,14 @@
 package io.arcstore.node.port;
 
+import io.arcstore.protocol.DiskSpace;
 import io.netty.buffer.ByteBuf;
 import java.nio.LongBuffer;
 import java.util.List;
 
 /**
  * The write-ahead log that all arcs of a node share: a sequence of opaque records. After a crash it holds a prefix of
- * what was appended that includes everything reported as durable. A failed write or sync stops the node.
+ * what was appended that includes everything reported as durable. A write waits while the disk is full. Any other
+ * failure of a write or sync stops the node.
  */
 public interface LogStore {
     /** Receives the content of the log, oldest first. */
@@ -48,6 +50,9 @@ public interface LogStore {
     /** Returns {@code longCount} zeros in a temporary file, for recovered state that exceeds its share of the heap. */
     LongBuffer mapTemporaryFile(int longCount);
 
-    /** Returns whether free disk space is below the reserve, so that the node should refuse new data. */
-    boolean isDiskFull();
+    /** Returns how many bytes the size of the disk allows between two checkpoints. */
+    long getMaxCheckpointBytes();
+
+    /** Returns a recent measurement of the disk that holds both stores. */
+    DiskSpace getDiskSpace();
 }

@@ -1,5 +1,6 @@
 package io.arcstore.node.snapshot;
 
+import io.arcstore.node.core.PeerMonitor;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.ArcStateMachine;
@@ -12,29 +13,47 @@ import java.util.function.ToLongFunction;
  *
  * <p>It first drops what only dead replicas and queued learners would need. The entries after a snapshot in transit, and
  * those that a live follower is receiving, go last: without them the transfer would start over, perhaps forever.
+ *
+ * <p>A follower whose disk has no room for a backlog gets a snapshot instead, which it can decline.
  */
 public final class LogRetention {
+    private static final long MAX_BYTES_FOR_CRITICAL_DISKS = 1 << 20;
+
+    private final PeerMonitor peers;
     private final ReplicaSet replicas;
     private final SnapshotSender sender;
     private final long maxRetainedBytes;
 
-    public LogRetention(ReplicaSet replicas, SnapshotSender sender, long maxRetainedBytes) {
+    public LogRetention(PeerMonitor peers, ReplicaSet replicas, SnapshotSender sender, long maxRetainedBytes) {
+        this.peers = peers;
         this.replicas = replicas;
         this.sender = sender;
         this.maxRetainedBytes = maxRetainedBytes;
     }
 
     public void trimLogs() {
-        trimLargestLogs(replica ->
-                Math.min(replica.getRaft().getStreamedIndex(), sender.getLowestSnapshotIndex(replica.getArcId())));
-        trimLargestLogs(_ -> Long.MAX_VALUE);
+        List<ArcReplica> all = replicas.getAll();
+        trimLargestLogs(
+                all.stream().filter(this::leadsCriticalDisk).toList(),
+                MAX_BYTES_FOR_CRITICAL_DISKS,
+                replica -> sender.getLowestSnapshotIndex(replica.getArcId()));
+        trimLargestLogs(
+                all,
+                maxRetainedBytes,
+                replica -> Math.min(
+                        replica.getRaft().getStreamedIndex(), sender.getLowestSnapshotIndex(replica.getArcId())));
+        trimLargestLogs(all, maxRetainedBytes, _ -> Long.MAX_VALUE);
     }
 
-    /** Compacts the largest logs, each at most to its {@code maxIndex}, until all of them fit. */
-    private void trimLargestLogs(ToLongFunction<ArcReplica> maxIndex) {
-        List<ArcReplica> all = replicas.getAll();
+    private boolean leadsCriticalDisk(ArcReplica replica) {
+        return replica.getRaft().isLeader()
+                && replica.getRaft().getFollowerIds().stream().anyMatch(peers::isDiskCritical);
+    }
+
+    /** Compacts the largest logs, each at most to its {@code maxIndex}, until all of them fit in {@code maxBytes}. */
+    private static void trimLargestLogs(List<ArcReplica> all, long maxBytes, ToLongFunction<ArcReplica> maxIndex) {
         long excessBytes =
-                all.stream().mapToLong(LogRetention::getRetainedBytes).sum() - maxRetainedBytes;
+                all.stream().mapToLong(LogRetention::getRetainedBytes).sum() - maxBytes;
         if (excessBytes <= 0) {
             return;
         }

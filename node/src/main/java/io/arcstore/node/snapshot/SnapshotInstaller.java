@@ -54,6 +54,10 @@ final class SnapshotInstaller {
         return installingArcIds.contains(arcId);
     }
 
+    boolean isInstallingAny() {
+        return !installingArcIds.isEmpty();
+    }
+
     /** Returns null if {@code replica} does not need the snapshot, or cannot take it yet. */
     @Nullable
     Installation beginInstallation(ArcReplica replica, ArcStateMachine machine) {

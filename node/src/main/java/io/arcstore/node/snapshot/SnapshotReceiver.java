@@ -40,6 +40,7 @@ public final class SnapshotReceiver {
     private final ReadLatencyMonitor readLatency;
     private final MigrationThrottle throttle;
     private final SnapshotInstaller installer;
+    private final SnapshotSpacePolicy spacePolicy;
     private final DeferredTask startTask;
     /** The source of each snapshot that waits for a free slot. */
     private final Map<Long, String> queuedSources = new LinkedHashMap<>();
@@ -59,6 +60,7 @@ public final class SnapshotReceiver {
 
         boolean isAwaitingChunk;
         boolean isUrgent;
+        long growthBytes;
         long requestNanos;
         long minRoundTripNanos;
         int retryCount;
@@ -77,6 +79,7 @@ public final class SnapshotReceiver {
         this.throttle = new MigrationThrottle(
                 context::getNanos, () -> context.topology().get().getSettings().migrationBytesPerSecond());
         this.installer = new SnapshotInstaller(context, replicas);
+        this.spacePolicy = new SnapshotSpacePolicy(context, replicas);
         this.startTask = new DeferredTask(context.scheduler(), 0, this::startQueuedTransfers);
     }
 
@@ -101,6 +104,10 @@ public final class SnapshotReceiver {
             return;
         }
         if (transfer.installation == null && !transfer.replica.isClosed()) {
+            if (!admitGrowth(transfer, chunk)) {
+                declineTransfer(transfer);
+                return;
+            }
             transfer.installation = installer.beginInstallation(
                     transfer.replica, SnapshotHeader.decodeMachine(context, chunk.header()));
         }
@@ -134,6 +141,14 @@ public final class SnapshotReceiver {
         }
     }
 
+    private boolean admitGrowth(Transfer transfer, SnapshotChunk firstChunk) {
+        transfer.growthBytes = spacePolicy.computeGrowthBytes(firstChunk.arcId(), firstChunk.arcBytes());
+        return transfer.growthBytes == 0
+                || spacePolicy.canGrow(transfers.values().stream()
+                        .mapToLong(open -> open.growthBytes)
+                        .sum());
+    }
+
     private void startQueuedTransfers() {
         int maxCount =
                 Math.clamp(throttle.getBytesPerSecond() / MIN_TRANSFER_BYTES_PER_SECOND, 1, MAX_CONCURRENT_TRANSFERS);
@@ -141,7 +156,8 @@ public final class SnapshotReceiver {
             if (transfers.size() < maxCount || arcId == Arc.CONTROLLER_ID) {
                 String sourceId = Objects.requireNonNull(queuedSources.remove(arcId));
                 ArcReplica replica = replicas.find(arcId);
-                if (replica != null) {
+                if (replica != null
+                        && spacePolicy.canRequest(replica, !transfers.isEmpty() || installer.isInstallingAny())) {
                     Transfer transfer = new Transfer(context.random().nextLong(), replica, sourceId);
                     transfers.put(arcId, transfer);
                     requestWhenAllowed(transfer);
@@ -157,10 +173,11 @@ public final class SnapshotReceiver {
         long delayNanos = throttle.getDelayNanos();
         if (transfer.replica.isClosed()) {
             abortTransfer(transfer);
+        } else if (transfer.growthBytes > 0 && context.log().getDiskSpace().isCritical()) {
+            declineTransfer(transfer);
         } else if (delayNanos > 0 && transfer.replica.getArcId() != Arc.CONTROLLER_ID) {
             context.scheduler().schedule(Math.min(delayNanos, RETRY_NANOS), () -> requestWhenAllowed(transfer));
-        } else if (context.store().isBackedUp(0.5)
-                || context.peers().getOwnHealth().isDiskFull()) {
+        } else if (context.store().isBackedUp(0.5)) {
             // Snapshots yield to the application of the logs, which stops only at the full limit.
             context.scheduler().schedule(STORE_POLL_NANOS, () -> requestWhenAllowed(transfer));
         } else {
@@ -192,7 +209,9 @@ public final class SnapshotReceiver {
                 (readLatency.areReadsSlow() || chunk.areReadsSlow())
                         && transfers.values().stream().noneMatch(open -> open.isUrgent));
         installation.documents().append(documents, !chunk.content().hasMore(), () -> {
-            if (chunk.content().hasMore()) {
+            if (installation.documents().isOutOfSpace()) {
+                declineTransfer(transfer);
+            } else if (chunk.content().hasMore()) {
                 transfer.after = documents.getLast().position();
                 requestWhenAllowed(transfer);
             } else {
@@ -201,6 +220,14 @@ public final class SnapshotReceiver {
             }
             startTask.request();
         });
+    }
+
+    /** Ends a transfer for lack of space, at its source too. */
+    private void declineTransfer(Transfer transfer) {
+        spacePolicy.recordDecline(transfer.replica.getArcId());
+        context.outbox()
+                .send(transfer.sourceId, transfer.replica.createSnapshotRequest(transfer.id, 0, transfer.after));
+        abortTransfer(transfer);
     }
 
     private void abortTransfer(Transfer transfer) {

@@ -88,6 +88,13 @@ public final class SnapshotSender {
         }
         Destination destination = new Destination(request.arcId(), peerId);
         Transfer transfer = transfers.get(destination);
+        if (request.maxBytes() == 0) {
+            if (transfer != null && transfer.id == request.transferId()) {
+                transfers.remove(destination);
+                transfer.close();
+            }
+            return;
+        }
         if (transfer == null || transfer.id != request.transferId()) {
             transfer = request.after() == null ? openTransfer(destination, request.transferId()) : null;
         }
@@ -175,7 +182,10 @@ public final class SnapshotSender {
                                             header,
                                             content,
                                             readLatency.areReadsSlow(),
-                                            isUrgent(transfer)));
+                                            isUrgent(transfer),
+                                            context.store()
+                                                    .getUsage(request.arcId())
+                                                    .byteCount()));
                     if (!content.hasMore()) {
                         transfer.close();
                     }

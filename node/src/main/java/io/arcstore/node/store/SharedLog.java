@@ -3,6 +3,7 @@ package io.arcstore.node.store;
 import io.arcstore.node.NodeOptions;
 import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.port.LogStore;
+import io.arcstore.protocol.DiskSpace;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Entry;
@@ -121,8 +122,8 @@ public final class SharedLog {
         return !appendStartNanos.isEmpty() && scheduler.getNanos() - appendStartNanos.getFirst() > STALL_NANOS;
     }
 
-    public boolean isDiskFull() {
-        return logStore.isDiskFull();
+    public DiskSpace getDiskSpace() {
+        return logStore.getDiskSpace();
     }
 
     /** Runs {@code task} once every record appended so far is durable. */

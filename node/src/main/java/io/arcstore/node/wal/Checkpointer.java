@@ -1,5 +1,6 @@
 package io.arcstore.node.wal;
 
+import io.arcstore.node.ErasureDeadline;
 import io.arcstore.node.port.LogStore;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.SharedLog;
@@ -23,7 +24,8 @@ public final class Checkpointer {
     private static final long MAX_ENTRY_COUNT = 1 << 19;
 
     private static final long IDLE_PURGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
-    private static final long MAX_PURGE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
+    private static final long MAX_PURGE_DELAY_NANOS =
+            Math.min(TimeUnit.MINUTES.toNanos(10), ErasureDeadline.DURATION.toNanos() / 4);
 
     /** The replicas whose records are in the log. */
     public interface Source {
@@ -68,7 +70,7 @@ public final class Checkpointer {
         this.store = store;
         this.source = source;
         this.nanoClock = nanoClock;
-        this.checkpointBytes = checkpointBytes;
+        this.checkpointBytes = Math.min(checkpointBytes, logStore.getMaxCheckpointBytes());
     }
 
     /** Starts a checkpoint if one is due. */

@@ -243,6 +243,7 @@ final class FakeCluster implements Scheduler {
                 unsyncedNodes.contains(nodeId)
                         ? 0
                         : getTopology().getCluster().getVersion().required(),
+                null,
                 null);
     }
 

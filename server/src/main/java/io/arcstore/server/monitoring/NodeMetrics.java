@@ -6,6 +6,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
 import io.arcstore.protocol.CounterValue;
+import io.arcstore.protocol.DiskSpace;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -91,6 +92,14 @@ final class NodeMetrics {
                         "disk_size_bytes",
                         "Size of the disk of the data directory.",
                         dataDirectory.toFile().getTotalSpace()));
+        DiskSpace space = status.diskSpace();
+        if (space != null) {
+            metrics.add(
+                    createGauge("disk_spare_bytes", "Free space beyond the reserve of the node.", space.spareBytes()));
+            metrics.add(createGauge("disk_full", "1 while writes that add data are refused.", space.isFull() ? 1 : 0));
+            metrics.add(createGauge(
+                    "capacity_bytes", "Logical size at which the disk would be full.", space.capacityBytes()));
+        }
         if (topology != null) {
             metrics.add(createGauge(
                     "draining",

@@ -177,7 +177,7 @@ final class SyntheticCluster implements InvocationHandler {
                 member.id().equals(UNREACHABLE_NODE)
                         ? null
                         : new Response.NodeStatus(
-                                member.id(), "test", epoch, 0, counters, replicas, Release.CURRENT, 0, null));
+                                member.id(), "test", epoch, 0, counters, replicas, Release.CURRENT, 0, null, null));
     }
 
     private static boolean isGiantPiece(Arc arc) {

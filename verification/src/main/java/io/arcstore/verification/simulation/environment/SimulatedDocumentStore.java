@@ -99,6 +99,11 @@ public final class SimulatedDocumentStore implements DocumentStore {
             }
 
             @Override
+            public boolean isOutOfSpace() {
+                return disk.isFull();
+            }
+
+            @Override
             public void commit() {
                 for (StoreOperation.PutDocument put : puts) {
                     Position position = put.document().position();

@@ -1,10 +1,12 @@
 package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.node.port.LogStore;
+import io.arcstore.protocol.DiskSpace;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** An in-memory log. A crash drops any suffix that is not durable, and any prefix whose deletion has begun. */
@@ -68,6 +70,8 @@ public final class SimulatedLogStore implements LogStore {
         deletableCount = Math.max(deletableCount, Math.toIntExact(marker));
         disk.completeLogSync(() -> {
             deletedCount = Math.max(deletedCount, Math.toIntExact(marker));
+            // Frees the heap, and keeps the indexes.
+            Collections.fill(records.subList(0, deletedCount), new byte[0]);
             onDeleted.run();
         });
     }
@@ -79,8 +83,14 @@ public final class SimulatedLogStore implements LogStore {
     }
 
     @Override
-    public boolean isDiskFull() {
-        return disk.isFull();
+    public long getMaxCheckpointBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public DiskSpace getDiskSpace() {
+        long spareBytes = disk.isFull() ? 0 : 1L << 40;
+        return new DiskSpace(spareBytes, spareBytes, disk.isFull(), disk.isFull(), false);
     }
 
     public long getUnsyncedBytes() {

@@ -1,0 +1,73 @@
+package io.arcstore.cli.disk;
+
+import io.arcstore.cli.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A single node whose whole cluster directory is on a small file system. Nothing restarts a node that has crashed. */
+class FullDiskIT {
+    private static final int DISK_MEBIBYTES = 256;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void growthIsRefusedAndDeletesFreeSpaceAcrossACrash() throws IOException {
+        try (SmallFileSystem disk = SmallFileSystem.mount(directory, DISK_MEBIBYTES);
+                TestCluster cluster = TestCluster.start(disk.path(), 1);
+                IncompressibleRoots roots = new IncompressibleRoots(cluster)) {
+            roots.addRoots(DISK_MEBIBYTES);
+            roots.addUntilDiskFull();
+            roots.verifyRoots();
+            int fullCount = roots.getRootCount();
+
+            roots.deleteOldestRoots(fullCount / 2);
+            cluster.signalNode("n1", "KILL");
+            cluster.run("cluster", "start").requireSuccess();
+
+            roots.addRoots(fullCount / 3);
+            roots.verifyRoots();
+        }
+    }
+
+    @Test
+    void nodeServesAndRestartsWhileAnotherProgramHoldsEveryFreeByte() throws IOException {
+        try (SmallFileSystem disk = SmallFileSystem.mount(directory, DISK_MEBIBYTES);
+                TestCluster cluster = TestCluster.start(disk.path(), 1);
+                IncompressibleRoots roots = new IncompressibleRoots(cluster)) {
+            roots.addRoots(200);
+
+            disk.fillCompletely();
+            roots.addUntilDiskFull();
+            roots.verifyRoots();
+            cluster.signalNode("n1", "KILL");
+            disk.fillCompletely();
+            cluster.run("cluster", "stop").requireSuccess();
+            cluster.run("cluster", "start").requireSuccess();
+            roots.verifyRoots();
+            roots.deleteOldestRoots(10);
+
+            disk.deleteFiller();
+            roots.addRoots(50);
+            roots.verifyRoots();
+        }
+    }
+
+    @Test
+    void deletesFreeSpaceOnADiskThatAnotherProgramHasFilled() throws IOException {
+        try (SmallFileSystem disk = SmallFileSystem.mount(directory, DISK_MEBIBYTES);
+                TestCluster cluster = TestCluster.start(disk.path(), 1);
+                IncompressibleRoots roots = new IncompressibleRoots(cluster)) {
+            roots.addRoots(250);
+            disk.fillCompletely();
+            roots.addUntilDiskFull();
+
+            roots.deleteOldestRoots(roots.getRootCount() - 20);
+
+            roots.addRoots(20);
+            roots.verifyRoots();
+        }
+    }
+}
