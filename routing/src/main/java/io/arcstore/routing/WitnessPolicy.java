@@ -46,9 +46,10 @@ final class WitnessPolicy {
         Peer best = null;
         for (String ownerId : route.arc.owners()) {
             Peer peer = ownerId.equals(route.reader) ? null : context.table().findMemberPeer(ownerId);
-            if (peer != null
-                    && isHealthy(peer)
-                    && (best == null || peer.meanRoundTripNanos < best.meanRoundTripNanos)) {
+            if (peer != null && !isHealthy(peer)) {
+                // No read goes to a follower, so only a ping can show that it has recovered.
+                context.monitor().pingIfUnhealthy(peer, context.dispatcher().getNanos());
+            } else if (peer != null && (best == null || peer.meanRoundTripNanos < best.meanRoundTripNanos)) {
                 best = peer;
             }
         }

@@ -4,6 +4,7 @@ import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.storage.CorruptDataException;
 import io.arcstore.storage.DataDirectory;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -13,8 +14,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeRunner.class);
 
-    private final NodeConfiguration configuration;
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
+    private NodeConfiguration configuration;
 
     public NodeRunner(NodeConfiguration configuration) {
         this.configuration = configuration;
@@ -48,6 +49,22 @@ public final class NodeRunner {
     }
 
     private void runServer(DataDirectory directory) throws IOException {
+        try {
+            runServerOnce(directory);
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof SupersededHistoryException superseded)) {
+                throw failure;
+            }
+            LOGGER.error(
+                    "Superseded history: {}. This node ran on a fork that began on old disks. Its stores, with the writes that only the fork acknowledged, were moved to {}, and it rejoins empty.",
+                    superseded.getMessage(),
+                    directory.quarantine());
+            configuration = configuration.withSeeds(List.of(superseded.getControllerAddress()));
+            runServer(directory);
+        }
+    }
+
+    private void runServerOnce(DataDirectory directory) throws IOException {
         try (NodeServer server = new NodeServer(configuration)) {
             server.start(directory);
             LOGGER.info(

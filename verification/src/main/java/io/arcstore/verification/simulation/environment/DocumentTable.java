@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -82,9 +82,7 @@ public final class DocumentTable implements StoreView {
     /** Returns the table after {@code operation}: this one if it does not concern documents. */
     DocumentTable apply(StoreOperation operation) {
         if (operation instanceof MarkDamaged mark) {
-            List<MarkDamaged> others = removeMarks(mark.lane(), mark.interval()).marks;
-            return new DocumentTable(
-                    lanes, Stream.concat(others.stream(), Stream.of(mark)).toList());
+            return changeMarks(mark.lane(), marked -> marked.add(mark.interval()));
         }
         return switch (operation) {
             case StoreOperation.PutDocument put ->
@@ -114,18 +112,22 @@ public final class DocumentTable implements StoreView {
     }
 
     private DocumentTable removeMarks(int lane, Interval interval) {
-        if (marks.isEmpty()) {
-            return this;
-        }
-        List<MarkDamaged> remaining = new ArrayList<>();
+        return marks.isEmpty() ? this : changeMarks(lane, marked -> marked.remove(interval));
+    }
+
+    private DocumentTable changeMarks(int lane, Consumer<IntervalSet> change) {
+        IntervalSet marked = new IntervalSet();
+        List<MarkDamaged> changed = new ArrayList<>();
         for (MarkDamaged mark : marks) {
-            IntervalSet parts = IntervalSet.copyOf(List.of(mark.interval()));
             if (mark.lane() == lane) {
-                parts.remove(interval);
+                marked.add(mark.interval());
+            } else {
+                changed.add(mark);
             }
-            parts.toList().forEach(part -> remaining.add(new MarkDamaged(mark.lane(), part)));
         }
-        return new DocumentTable(lanes, remaining);
+        change.accept(marked);
+        marked.toList().forEach(interval -> changed.add(new MarkDamaged(lane, interval)));
+        return new DocumentTable(lanes, changed);
     }
 
     private void checkIntact(int lane, Interval interval) {

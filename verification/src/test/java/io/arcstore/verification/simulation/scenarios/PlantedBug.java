@@ -73,7 +73,7 @@ enum PlantedBug implements Runnable {
             case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("node.crossarc.ReadAttempt", "lastVersion", 0L));
             case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
-            case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotInstaller", "loadSeals", 0));
+            case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotHeader", "loadSeals", 0));
             case SKIP_SINGLE_PIECE_PROBE -> List.of(replaceCalls("node.crossarc.PieceReader", "holdNanos", 1L));
             case DELETE_BY_STALE_TOPOLOGY -> List.of(replaceCalls("node.replica.ReplicaSet", "epoch", 0L));
             case RESET_LOG_BY_STORED_TERM -> List.of(replaceCalls("raft.RaftLog", "isTermOnly", 0));
