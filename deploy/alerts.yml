@@ -77,4 +77,4 @@ groups:
         expr: arcstore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} ends within 30 days. Renew it with 'arcstore certificates create' and restart the process."
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days. Renew it with 'arcstore certificates create' and copy its directory to the host."

@@ -170,7 +170,7 @@ abstract class RotationCommand implements Callable<Integer> {
 
         private void prepareStep(Rotation rotation) throws IOException {
             Rotation.Step current = rotation.findStep();
-            if (step == Objects.requireNonNullElse(current, Rotation.Step.RETIRE)) {
+            if (step == current) {
                 return;
             }
             if (current != step.findPrevious()) {

@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +129,7 @@ class RotationIT {
             String oldToken = cluster.getFile().token();
             Path caFile = cluster.getDirectory().resolve("certificates/ca.crt");
             String authority = Files.readString(caFile);
+            cluster.run("certificates", "rotate", "retire").requireFailure(1, "no rotation is in progress");
             try (Traffic _ = new Traffic(number -> verifyHttpPage(http, url, oldToken, number))) {
                 cluster.run("certificates", "rotate", "add", "--token-only").requireSuccess();
                 cluster.run("certificates", "rotate", "switch").requireSuccess();
@@ -153,6 +155,11 @@ class RotationIT {
             String oldToken = deployment.readRootToken();
             String newToken = Secrets.generateSecret();
             Files.writeString(directory.resolve("n1/root.token"), newToken);
+            // Some authorities deliver the certificate and the key in one file.
+            Files.writeString(
+                    directory.resolve("n1/tls.crt"),
+                    Files.readString(directory.resolve("n1/tls.key")),
+                    StandardOpenOption.APPEND);
             deployment.startNode(1, Map.of("ARCSTORE_TOKEN", oldToken));
             TestCluster.waitUntil(
                     "the node listens", () -> deployment.readLog("n1").contains("serves"));

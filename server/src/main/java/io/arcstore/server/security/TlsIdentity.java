@@ -1,5 +1,7 @@
 package io.arcstore.server.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.arcstore.client.ClientTls;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -7,15 +9,18 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The content of a TLS directory at one moment.
@@ -25,13 +30,19 @@ import java.util.List;
  */
 public record TlsIdentity(
         X509Certificate certificate, List<X509Certificate> authorities, SslContext acceptor, SslContext dialer) {
-    /** Returns the certificates of a PEM file, of which there is at least one. */
+    private static final Pattern PEM_CERTIFICATE =
+            Pattern.compile("-+BEGIN [A-Z0-9 ]*CERTIFICATE-+[^-]+-+END [A-Z0-9 ]*CERTIFICATE-+");
+
+    /** Returns the certificates of a PEM file, of which there is at least one. Other blocks, such as a key, are skipped. */
     public static List<X509Certificate> readCertificates(Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            List<X509Certificate> certificates =
-                    CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-                            .map(X509Certificate.class::cast)
-                            .toList();
+        try {
+            List<X509Certificate> certificates = new ArrayList<>();
+            Matcher block = PEM_CERTIFICATE.matcher(Files.readString(file, ISO_8859_1));
+            while (block.find()) {
+                certificates.add((X509Certificate) CertificateFactory.getInstance("X.509")
+                        .generateCertificate(
+                                new ByteArrayInputStream(block.group().getBytes(ISO_8859_1))));
+            }
             if (certificates.isEmpty()) {
                 throw new IOException(file + " has no certificate");
             }
