@@ -3,12 +3,16 @@ package io.arcstore.verification.faults;
 import io.arcstore.verification.faults.StoreFiles.Location;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.limits.Padding;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Flips bits in the files of several owners of one new root, so that an intact copy of every document remains.
@@ -28,6 +32,7 @@ final class DamageInjector {
     private final Findings findings;
     private final RandomGenerator random;
     private final RootHistory root;
+    private final Set<Path> initialQuarantines;
     private int flipCount;
 
     DamageInjector(
@@ -42,6 +47,7 @@ final class DamageInjector {
         this.findings = findings;
         this.random = new SplittableRandom(random.nextLong());
         this.root = workload.createAuditedRoot("damaged");
+        this.initialQuarantines = listQuarantines();
     }
 
     /** Injects {@code fault}, and leaves the nodes that it stopped for the caller to start. */
@@ -64,6 +70,19 @@ final class DamageInjector {
     void checkRepair() {
         client.readAllDocuments(root);
         processes.checkScrub();
+        for (Path quarantine : listQuarantines()) {
+            if (!initialQuarantines.contains(quarantine)) {
+                findings.addViolation(Promise.REPAIR, "bit flips made a node abandon all of its stores: " + quarantine);
+            }
+        }
+    }
+
+    private Set<Path> listQuarantines() {
+        return observer.getMemberIds().stream()
+                .map(nodeId -> processes.getDataDirectory(nodeId).toFile())
+                .flatMap(directory -> Stream.of(directory.listFiles((_, name) -> name.startsWith("quarantine-"))))
+                .map(File::toPath)
+                .collect(Collectors.toSet());
     }
 
     private void damageRandomOffsets(Fault fault, List<String> nodeIds) {

@@ -1,0 +1,44 @@
+package io.arcstore.verification.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.cli.PortRange;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+
+/** Short runs on real processes. They need no privileges, so they have no network faults and no full disks. */
+final class HarnessRuns {
+    private static final List<Promise> PROMISES_OF_EVERY_RUN = List.of(
+            Promise.HISTORY, Promise.DURABILITY, Promise.STABILITY, Promise.REPAIR, Promise.CURSORS, Promise.PROGRESS);
+
+    private HarnessRuns() {}
+
+    /** Requires that no promise is violated, and that {@code furtherPromises} have evidence too. */
+    static void assertRunPasses(Path directory, String faults, Promise... furtherPromises) throws IOException {
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        Findings findings = new Findings(new PrintStream(log, true, StandardCharsets.UTF_8));
+
+        int exitCode;
+        try (PortRange ports = PortRange.reserve()) {
+            exitCode = new CommandLine(new FaultHarness(findings))
+                    .execute(
+                            "--directory=" + directory.resolve("run"),
+                            "--base-port=" + ports.getPort(0),
+                            "--nodes=4",
+                            "--rate=500",
+                            "--faults=" + faults);
+        }
+
+        String report = log.toString(StandardCharsets.UTF_8);
+        assertThat(exitCode).as(report).isZero();
+        assertThat(Stream.concat(PROMISES_OF_EVERY_RUN.stream(), Stream.of(furtherPromises)))
+                .as(report)
+                .allMatch(promise -> findings.getVerdict(promise) == Findings.Verdict.PASSED);
+    }
+}
