@@ -1,0 +1,190 @@
+package io.arcstore.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arcstore.cli.CommandResult;
+import io.arcstore.cli.PortRange;
+import io.arcstore.cli.TestCluster;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts n1 to n3 on old disks, after the cluster has moved to n4 to n6 and those have been paused (P8). */
+class ForkedHistoryIT {
+    private static final String TOKEN = "forked-history-test-token";
+    private static final String PROFILE = "users/1/profile";
+    private static final List<Integer> OLD_NODES = List.of(1, 2, 3);
+    private static final List<Integer> NEW_NODES = List.of(4, 5, 6);
+
+    private final Map<Integer, Process> processes = new HashMap<>();
+    private PortRange ports;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void moveClusterAwayFromCopiedDisks() throws IOException {
+        ports = PortRange.reserve();
+        startNodes(OLD_NODES, "current", OLD_NODES);
+        run(OLD_NODES, "cluster", "init").requireSuccess();
+        run(OLD_NODES, "put", PROFILE, "\"old\"").requireSuccess();
+        killNodes();
+        runTool(
+                "cp",
+                "-a",
+                directory.resolve("current").toString(),
+                directory.resolve("copy").toString());
+
+        startNodes(List.of(1, 2, 3, 4, 5, 6), "current", OLD_NODES);
+        TestCluster.waitUntil("the new nodes have joined", () -> {
+            String status = run(OLD_NODES, "status").output();
+            return NEW_NODES.stream().allMatch(number -> status.contains(ports.getAddress(number)));
+        });
+        run(NEW_NODES, "node", "remove", "n1", "n2", "n3").requireSuccess();
+        TestCluster.waitUntil(
+                "the removed nodes exit",
+                () -> OLD_NODES.stream().map(processes::get).noneMatch(Process::isAlive));
+        run(NEW_NODES, "put", PROFILE, "\"new\"").requireSuccess();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        killNodes();
+        ports.close();
+    }
+
+    @Test
+    void silentSeedKeepsOldDisksFromServingUntilAnOperatorOverridesIt() throws IOException {
+        signalNodes(NEW_NODES, "STOP");
+        startNodes(OLD_NODES, "copy", List.of(1, 2, 3, 4));
+
+        awaitStatus(OLD_NODES, "seed " + ports.getAddress(4) + " is silent and was never a member");
+        try (ArcstoreClient client = connect(OLD_NODES)) {
+            assertUnavailable(client);
+        }
+
+        run(OLD_NODES, "cluster", "recover").requireSuccess();
+        assertThat(run(OLD_NODES, "get", PROFILE).requireSuccess()).contains("old");
+    }
+
+    @Test
+    void undetectedForkStopsServingAtAClientsReportAndKeepsItsDataWhenTheHistoriesMeet() throws IOException {
+        try (ArcstoreClient informed = connect(List.of(1, 4))) {
+            signalNodes(NEW_NODES, "STOP");
+            startNodes(OLD_NODES, "copy", OLD_NODES);
+            TestCluster.waitUntil(
+                    "the fork accepts a write",
+                    () -> run(OLD_NODES, "put", PROFILE, "\"forked\"").exitCode() == 0);
+            startNodes(List.of(7), "copy", OLD_NODES);
+            awaitStatus(List.of(7), ports.getAddress(7));
+
+            assertUnavailable(informed);
+            awaitStatus(OLD_NODES, "supersedes this one");
+        }
+        try (ArcstoreClient forked = connect(List.of(1, 7))) {
+            assertUnavailable(forked);
+
+            signalNodes(NEW_NODES, "CONT");
+            signalNodes(List.of(7), "TERM");
+            processes.get(7).onExit().join();
+            startNodes(List.of(7), "copy", List.of(1, 4));
+
+            TestCluster.waitUntil(
+                    "the nodes of the fork exit, since the valid history has removed them",
+                    () -> OLD_NODES.stream().map(processes::get).noneMatch(Process::isAlive));
+            awaitStatus(NEW_NODES, "Node n7 keeps data in a quarantine directory");
+            run(NEW_NODES, "cluster", "wait").requireSuccess();
+            assertThat(forked.get(PROFILE).orElseThrow().getJson())
+                    .asString(UTF_8)
+                    .isEqualTo("\"new\"");
+        }
+        assertThat(directory.resolve("copy/n1")).isDirectoryContaining("glob:**/quarantine-*");
+    }
+
+    private static void assertUnavailable(ArcstoreClient client) {
+        assertThatThrownBy(() -> client.get(PROFILE))
+                .isInstanceOfSatisfying(
+                        ArcstoreException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    private void awaitStatus(List<Integer> seeds, String expectedText) {
+        TestCluster.waitUntil(
+                "status shows '" + expectedText + "'",
+                () -> run(seeds, "status").output().contains(expectedText));
+    }
+
+    private void startNodes(List<Integer> numbers, String parentName, List<Integer> seeds) throws IOException {
+        for (int number : numbers) {
+            List<String> arguments = List.of(
+                    "node",
+                    "run",
+                    "--id=n" + number,
+                    "--address=" + ports.getAddress(number),
+                    "--data-directory=" + directory.resolve(parentName).resolve("n" + number),
+                    formatSeeds(seeds),
+                    "--memory=768m",
+                    "--lazy-heap");
+            processes.put(
+                    number,
+                    CommandResult.createBuilder(Map.of("ARCSTORE_TOKEN", TOKEN), arguments)
+                            .redirectErrorStream(true)
+                            .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                                    directory.resolve("n" + number + ".log").toFile()))
+                            .start());
+        }
+    }
+
+    private void killNodes() {
+        processes.values().forEach(Process::destroyForcibly);
+        processes.values().forEach(process -> process.onExit().join());
+    }
+
+    private void signalNodes(List<Integer> numbers, String signal) throws IOException {
+        for (int number : numbers) {
+            runTool(
+                    "bash",
+                    "-c",
+                    "kill -" + signal + " " + processes.get(number).pid());
+        }
+    }
+
+    private static void runTool(String... command) throws IOException {
+        assertThat(new ProcessBuilder(command).start().onExit().join().exitValue())
+                .isZero();
+    }
+
+    private CommandResult run(List<Integer> seeds, String... arguments) {
+        return CommandResult.run(
+                Map.of("ARCSTORE_TOKEN", TOKEN),
+                Stream.concat(Stream.of(arguments), Stream.of(formatSeeds(seeds)))
+                        .toList());
+    }
+
+    private ArcstoreClient connect(List<Integer> seeds) {
+        return ArcstoreClient.connect(
+                ClientOptions.of(listAddresses(seeds), TOKEN).withReadTimeout(Duration.ofSeconds(8)));
+    }
+
+    private String formatSeeds(List<Integer> seeds) {
+        return "--seeds=" + String.join(",", listAddresses(seeds));
+    }
+
+    private List<String> listAddresses(List<Integer> numbers) {
+        return numbers.stream().map(ports::getAddress).toList();
+    }
+}
