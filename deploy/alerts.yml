@@ -44,11 +44,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests as OVERLOADED. Add capacity or reduce the load."
       - alert: ArcstoreDiskAlmostFull
-        expr: arcstore_disk_free_bytes / arcstore_disk_size_bytes < 0.15
+        expr: arcstore_stored_bytes > 0.8 * arcstore_capacity_bytes or arcstore_disk_free_bytes / arcstore_disk_size_bytes < 0.15
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is over 85% full. Add nodes or lower its weight."
+          summary: "The disk of {{ $labels.instance }} is almost full. Add nodes or disk space."
+      - alert: ArcstoreDiskFull
+        expr: max_over_time(arcstore_disk_full[1m]) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The arcs of {{ $labels.instance }} refuse writes that add data. Delete data, or add nodes or disk space."
       - alert: ArcstoreMigrationStalled
         expr: arcstore_backlog_records > 0 and changes(arcstore_backlog_records[30m]) == 0
         for: 30m

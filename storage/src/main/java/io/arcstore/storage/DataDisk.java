@@ -26,6 +26,9 @@ final class DataDisk implements AutoCloseable {
     private static final Duration DELAY_AFTER_FAILURE = Duration.ofSeconds(1);
     private static final long RELEASE_STEP_BYTES = 1 << 20;
 
+    /** Keeps the state from alternating with every flush. */
+    private static final Duration RESUME_DELAY = Duration.ofSeconds(2);
+
     /** Only a start gets this part of the ballast. */
     private static final long START_BALLAST_BYTES = 6 << 20;
 
@@ -38,6 +41,7 @@ final class DataDisk implements AutoCloseable {
 
     // Guarded by this.
     private @Nullable Supplier<StoreFootprint> storePoller;
+    private long resumeNanos = System.nanoTime();
 
     interface Operation<T extends @Nullable Object, E extends Exception> {
         T run() throws E;
@@ -148,7 +152,10 @@ final class DataDisk implements AutoCloseable {
         }
         try {
             DiskBudget budget = measureBudget(storePoller.get());
-            publishSpace(budget.toDiskSpace(space.isFull()));
+            if (budget.lacksSpace(space.isFull())) {
+                resumeNanos = System.nanoTime() + RESUME_DELAY.toNanos();
+            }
+            publishSpace(budget.toDiskSpace(System.nanoTime() - resumeNanos < 0));
             ballast.resizeTo(budget.getTargetBallastBytes());
             return budget.getPollInterval();
         } catch (IOException failure) {

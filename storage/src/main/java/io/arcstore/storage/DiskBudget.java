@@ -22,13 +22,17 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
         return getSpareBytes() > AMPLE_BYTES;
     }
 
-    /** A full disk stays full until a quarter of the headroom is spare, so that the state does not alternate. */
-    DiskSpace toDiskSpace(boolean wasFull) {
+    /** A full disk stays full until a quarter of the headroom is spare. */
+    boolean lacksSpace(boolean wasFull) {
+        return getSpareBytes() < (wasFull ? getHeadroomBytes() / 4 : 0);
+    }
+
+    DiskSpace toDiskSpace(boolean isFull) {
         long spareBytes = getSpareBytes();
         return new DiskSpace(
                 spareBytes,
                 footprint.computeCapacityBytes(spareBytes),
-                spareBytes < (wasFull ? getHeadroomBytes() / 4 : 0),
+                isFull,
                 spareBytes < -getHeadroomBytes() / 2,
                 footprint.isBusy());
     }

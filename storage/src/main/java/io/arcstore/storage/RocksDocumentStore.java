@@ -74,6 +74,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         salvager = new Salvager(database, writer, dispatcher);
         importer = new RocksImporter(
                 database,
+                disk,
                 dispatcher,
                 (arcId, imported, ingestion) ->
                         writer.commitImport(arcId, imported, () -> disk.retryWhileFull(ingestion::ingestDocuments)));

@@ -31,6 +31,7 @@ final class RocksImporter implements AutoCloseable {
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
     private final RocksDatabase database;
+    private final DataDisk disk;
     private final Path directory;
     private final CallbackDispatcher dispatcher;
     private final Committer committer;
@@ -51,8 +52,9 @@ final class RocksImporter implements AutoCloseable {
         List<KeyRange> ingestDocuments() throws RocksDBException;
     }
 
-    RocksImporter(RocksDatabase database, CallbackDispatcher dispatcher, Committer committer) {
+    RocksImporter(RocksDatabase database, DataDisk disk, CallbackDispatcher dispatcher, Committer committer) {
         this.database = database;
+        this.disk = disk;
         this.directory = database.getDirectory();
         this.dispatcher = dispatcher;
         this.committer = committer;
@@ -115,6 +117,7 @@ final class RocksImporter implements AutoCloseable {
                     // A table file cannot be continued after a failed write. The next attempt gets more space.
                     isOutOfSpace = true;
                     deleteFile();
+                    disk.releaseTemporarySpace();
                 }
                 dispatcher.dispatchCallback(onAppended);
             });

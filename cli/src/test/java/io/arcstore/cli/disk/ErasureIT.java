@@ -105,7 +105,7 @@ class ErasureIT {
     }
 
     /** Unlike {@link Files#walk}, it tolerates concurrent deletions. */
-    private static Stream<File> listFiles(File file) {
+    static Stream<File> listFiles(File file) {
         File[] children = file.listFiles();
         return children == null ? Stream.of(file) : Stream.of(children).flatMap(ErasureIT::listFiles);
     }

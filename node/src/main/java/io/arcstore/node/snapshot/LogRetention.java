@@ -17,8 +17,6 @@ import java.util.function.ToLongFunction;
  * <p>A follower whose disk has no room for a backlog gets a snapshot instead, which it can decline.
  */
 public final class LogRetention {
-    private static final long MAX_BYTES_FOR_CRITICAL_DISKS = 1 << 20;
-
     private final PeerMonitor peers;
     private final ReplicaSet replicas;
     private final SnapshotSender sender;
@@ -32,28 +30,30 @@ public final class LogRetention {
     }
 
     public void trimLogs() {
+        replicas.getAll().forEach(this::trimForCriticalDisk);
+        trimLargestLogs(replica ->
+                Math.min(replica.getRaft().getStreamedIndex(), sender.getLowestSnapshotIndex(replica.getArcId())));
+        trimLargestLogs(_ -> Long.MAX_VALUE);
+    }
+
+    private void trimForCriticalDisk(ArcReplica replica) {
+        ArcStateMachine machine = replica.findMachine();
+        if (machine != null
+                && replica.getRaft().isLeader()
+                && getRetainedBytes(replica) > BacklogAdmission.MAX_EXEMPT_BYTES
+                && replica.getRaft().getFollowerIds().stream().anyMatch(peers::isDiskCritical)) {
+            replica.getRaft()
+                    .compactLog(
+                            Math.min(machine.getAppliedIndex(), sender.getLowestSnapshotIndex(replica.getArcId())),
+                            true);
+        }
+    }
+
+    /** Compacts the largest logs, each at most to its {@code maxIndex}, until all of them fit. */
+    private void trimLargestLogs(ToLongFunction<ArcReplica> maxIndex) {
         List<ArcReplica> all = replicas.getAll();
-        trimLargestLogs(
-                all.stream().filter(this::leadsCriticalDisk).toList(),
-                MAX_BYTES_FOR_CRITICAL_DISKS,
-                replica -> sender.getLowestSnapshotIndex(replica.getArcId()));
-        trimLargestLogs(
-                all,
-                maxRetainedBytes,
-                replica -> Math.min(
-                        replica.getRaft().getStreamedIndex(), sender.getLowestSnapshotIndex(replica.getArcId())));
-        trimLargestLogs(all, maxRetainedBytes, _ -> Long.MAX_VALUE);
-    }
-
-    private boolean leadsCriticalDisk(ArcReplica replica) {
-        return replica.getRaft().isLeader()
-                && replica.getRaft().getFollowerIds().stream().anyMatch(peers::isDiskCritical);
-    }
-
-    /** Compacts the largest logs, each at most to its {@code maxIndex}, until all of them fit in {@code maxBytes}. */
-    private static void trimLargestLogs(List<ArcReplica> all, long maxBytes, ToLongFunction<ArcReplica> maxIndex) {
         long excessBytes =
-                all.stream().mapToLong(LogRetention::getRetainedBytes).sum() - maxBytes;
+                all.stream().mapToLong(LogRetention::getRetainedBytes).sum() - maxRetainedBytes;
         if (excessBytes <= 0) {
             return;
         }

@@ -144,9 +144,11 @@ public final class SnapshotReceiver {
     private boolean admitGrowth(Transfer transfer, SnapshotChunk firstChunk) {
         transfer.growthBytes = spacePolicy.computeGrowthBytes(firstChunk.arcId(), firstChunk.arcBytes());
         return transfer.growthBytes == 0
-                || spacePolicy.canGrow(transfers.values().stream()
-                        .mapToLong(open -> open.growthBytes)
-                        .sum());
+                || spacePolicy.canGrow(
+                        transfer.replica,
+                        transfers.values().stream()
+                                .mapToLong(open -> open.growthBytes)
+                                .sum());
     }
 
     private void startQueuedTransfers() {

@@ -16,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 final class SnapshotSpacePolicy {
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A replica that is behind may exceed the capacity as the writes in flight did on its other owners. */
+    private static final double MAX_CATCH_UP_SHARE = 1.03;
+
     private final NodeContext context;
     private final ReplicaSet replicas;
     private final Set<Long> declinedArcIds = new HashSet<>();
@@ -49,12 +52,14 @@ final class SnapshotSpacePolicy {
     }
 
     /** @param totalGrowthBytes the growth by all snapshots in transit */
-    boolean canGrow(long totalGrowthBytes) {
+    boolean canGrow(ArcReplica receiver, long totalGrowthBytes) {
         DiskSpace space = context.log().getDiskSpace();
         long storedBytes = replicas.getAll().stream()
                 .mapToLong(
                         replica -> context.store().getUsage(replica.getArcId()).byteCount())
                 .sum();
-        return !space.isFull() && storedBytes + totalGrowthBytes <= space.capacityBytes();
+        return receiver.findMachine() == null
+                ? !space.isFull() && storedBytes + totalGrowthBytes <= space.capacityBytes()
+                : !space.isCritical() && storedBytes + totalGrowthBytes <= MAX_CATCH_UP_SHARE * space.capacityBytes();
     }
 }
