@@ -53,11 +53,12 @@ final class ClusterJoiner implements AutoCloseable {
     }
 
     /** Called on the loop. */
-    void start(NodeEndpoint node) {
+    void start(NodeEndpoint node, boolean isCreationAllowed) {
         if (node.getTopology() == null) {
             LOGGER.info(
-                    "Node {} belongs to no cluster yet; it joins through --seeds, or waits for 'arcstore cluster init'",
-                    self.id());
+                    "Node {} belongs to no cluster yet; it joins through --seeds{}",
+                    self.id(),
+                    isCreationAllowed ? ", or waits for 'arcstore cluster init'" : "");
         }
         Thread.ofPlatform().name("arcstore-join").daemon().start(() -> {
             try {

@@ -1,6 +1,7 @@
 package io.arcstore.server;
 
 import io.arcstore.client.options.PrivateFiles;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.node.MemoryBudget;
 import io.arcstore.node.Node;
@@ -63,7 +64,7 @@ final class NodeServer implements AutoCloseable {
         loop.execute(() -> recovery.complete(recoverNode(ports)));
         CompletableFuture.anyOf(termination, recovery).join();
         network.listen(configuration.listenAddress());
-        loop.execute(() -> joiner.start(getNode()));
+        loop.execute(() -> joiner.start(getNode(), quarantines.isEmpty()));
         loop.execute(this::stopIfRemoved);
     }
 
@@ -114,6 +115,12 @@ final class NodeServer implements AutoCloseable {
         return Objects.requireNonNull(node);
     }
 
+    private boolean isCreationOverQuarantine(Request request) {
+        return (request instanceof Request.DescribeNode || request instanceof Request.Initialize)
+                && quarantines.stream().anyMatch(Files::exists)
+                && getNode().getTopology() == null;
+    }
+
     private void handleRequest(Request request, ReplyChannel channel, Consumer<Response> responder) {
         if (request instanceof Request.GetNodeStatus) {
             int quarantineCount =
@@ -124,6 +131,13 @@ final class NodeServer implements AutoCloseable {
         } else if (request instanceof CredentialRequest query) {
             responder.accept(
                     configuration.credentials().answerRequest(query, getNode().getTopology()));
+        } else if (isCreationOverQuarantine(request)) {
+            responder.accept(Response.Refusal.of(
+                    ErrorCode.INVALID_REQUEST,
+                    "node " + configuration.member().id() + " has the data of an earlier cluster in "
+                            + quarantines
+                            + ", and a new cluster would report those documents as absent. Let the node join its cluster; or,"
+                            + " to restore a backup into a new cluster, move that directory away"));
         } else if (request instanceof Request.DescribeNode) {
             joiner.suspendJoining();
             Topology topology = getNode().getTopology();

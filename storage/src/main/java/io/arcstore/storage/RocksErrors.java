@@ -51,10 +51,10 @@ final class RocksErrors {
     /** Translates a failure to open the database. Only damage permits a quarantine. */
     static RuntimeException toStartError(RocksDBException exception) {
         if (isNewerFormat(exception)) {
-            return new UncheckedIOException(
+            return new UncheckedIOException(new IOException(
                     "the document store has a file in the format of a newer release; start that release: "
                             + exception.getMessage(),
-                    new IOException(exception));
+                    exception));
         }
         return hasStatus(exception, Status.Code.Corruption)
                 ? new CorruptDataException("the document store is damaged: " + exception.getMessage(), exception)
