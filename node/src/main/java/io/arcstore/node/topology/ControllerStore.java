@@ -122,7 +122,9 @@ public final class ControllerStore {
     /** See {@link ControllerHost#commit}. */
     public void commit(TopologyDelta delta, Consumer<Boolean> onComplete) {
         Topology current = context.topology().get();
-        if (getControllerTerm() == 0 || delta.baseEpoch() != current.getEpoch()) {
+        if (getControllerTerm() == 0
+                || delta.baseEpoch() != current.getEpoch()
+                || !context.topology().isEnabled(delta)) {
             context.scheduler().defer(() -> onComplete.accept(false));
         } else {
             proposeEpoch(delta, createMutations(current.apply(delta), delta), onComplete);
