@@ -14,7 +14,6 @@ import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.topology.ControllerStore;
 import io.arcstore.protocol.Response;
-import io.arcstore.raft.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -76,7 +75,7 @@ final class Bootstrap {
 
         context.topology().adopt(whole);
         context.store().flush(() -> {
-            machines.forEach(machine -> replicas.addReplica(machine, Replica.createToken(context.random())));
+            machines.forEach(replicas::addStoredReplica);
             onCreated.run();
         });
     }

@@ -25,6 +25,7 @@ import io.arcstore.node.replica.LeadershipAudit;
 import io.arcstore.node.replica.ReplicaEnvironment;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.replica.ResultEviction;
+import io.arcstore.node.snapshot.BacklogAdmission;
 import io.arcstore.node.snapshot.LogRetention;
 import io.arcstore.node.snapshot.ReadLatencyMonitor;
 import io.arcstore.node.snapshot.SnapshotReceiver;
@@ -32,12 +33,12 @@ import io.arcstore.node.snapshot.SnapshotSender;
 import io.arcstore.node.split.ArcSurveyor;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.BufferedStore;
-import io.arcstore.node.store.SharedLog;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.topology.ControllerGateway;
 import io.arcstore.node.topology.HistoryGuard;
 import io.arcstore.node.topology.TopologyService;
 import io.arcstore.node.wal.Checkpointer;
+import io.arcstore.node.wal.SharedLog;
 import io.arcstore.node.write.WriteService;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
@@ -94,6 +95,7 @@ public final class Node implements NodeEndpoint {
     private final ResultEviction resultEviction;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
+    private final BacklogAdmission backlogAdmission;
     private final RepairService repair;
     private final ReadConfirmer confirmer;
     private final ReadService reads;
@@ -122,27 +124,30 @@ public final class Node implements NodeEndpoint {
         activity = new ActivityTimer(scheduler, options.demotionNanos(), this::runPeriodicWork);
         PeerMonitor peers = new PeerMonitor(scheduler, outbox, activity, options.demotionNanos());
         PeerCalls calls = new PeerCalls(nodeId, ports, outbox, this::onPeerRequest);
+        SharedLog log = new SharedLog(
+                ports.log(),
+                ports.restartMemory(),
+                ports.random().nextLong(1, Long.MAX_VALUE),
+                scheduler::getNanos,
+                flushTask::request,
+                options.memory().getUnsyncedLogBytes());
         context = new NodeContext(
-                nodeId,
-                options,
-                scheduler,
-                ports.random(),
-                counters,
-                store,
-                new SharedLog(ports.log(), scheduler, flushTask, options),
-                topology,
-                outbox,
-                peers,
-                calls);
+                nodeId, options, scheduler, ports.random(), counters, store, log, topology, outbox, peers, calls);
         replicas = new ReplicaSet(context, new Environment());
         checkpointer = new Checkpointer(
-                context.log(), ports.log(), store, replicas, scheduler::getNanos, options.checkpointBytes());
+                log,
+                ports.log(),
+                store::flush,
+                replicas.getCheckpointSource(),
+                scheduler::getNanos,
+                options.checkpointBytes());
         audit = new LeadershipAudit(context, replicas);
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
         snapshotSender = new SnapshotSender(context, replicas, readLatency);
         logRetention = new LogRetention(peers, replicas, snapshotSender, options.retainedLogBytes());
         resultEviction = new ResultEviction(context, replicas);
         snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
+        backlogAdmission = new BacklogAdmission(context);
         repair = new RepairService(context, replicas, snapshotReceiver);
         confirmer = new ReadConfirmer(context);
         ArcScanner scanner = new ArcScanner(context);
@@ -207,8 +212,10 @@ public final class Node implements NodeEndpoint {
                 responder.accept(new Response.Done());
             }
             case Request.DeclareNodesLost declare -> {
-                replicas.declareNodesLost(declare.nodeIds());
-                getHistoryGuard().overrideEvidence();
+                replicas.declareNodesLost(declare.nodeIds(), declare.acceptsLogLoss());
+                if (!declare.acceptsLogLoss() || !declare.nodeIds().isEmpty()) {
+                    getHistoryGuard().overrideEvidence();
+                }
                 responder.accept(new Response.Done());
             }
             case PieceRequest ignored ->
@@ -332,7 +339,11 @@ public final class Node implements NodeEndpoint {
         switch (message) {
             case ReadProbe probe -> Witness.answerProbe(context, replicas, peerId, probe);
             case ReadProbeReply reply -> confirmer.onReply(peerId, reply);
-            case Consensus consensus -> replicas.onMessage(peerId, consensus);
+            case Consensus consensus -> {
+                if (backlogAdmission.admitMessage(consensus.message())) {
+                    replicas.onMessage(peerId, consensus);
+                }
+            }
             case Heartbeat heartbeat -> {
                 context.peers().onHeartbeat(peerId, heartbeat);
                 audit.onHeartbeat(peerId, heartbeat);
@@ -351,6 +362,7 @@ public final class Node implements NodeEndpoint {
     }
 
     private void startRunning() {
+        context.log().attachRestartMemory(context.topology().get().getClusterId());
         isRunning = true;
         controller.start();
         activity.start();
@@ -360,7 +372,9 @@ public final class Node implements NodeEndpoint {
 
         sendHeartbeats();
         replicas.runMaintenance();
-        checkpointer.runMaintenance();
+        if (checkpointer.runMaintenance()) {
+            context.counters().increment(Counter.CHECKPOINTS);
+        }
         logRetention.trimLogs();
         resultEviction.runMaintenance();
         snapshotSender.closeIdleTransfers();

@@ -8,7 +8,8 @@ import io.arcstore.node.controller.NodeReport;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Seals;
-import io.arcstore.node.store.SharedLog;
+import io.arcstore.node.wal.SharedLog;
+import io.arcstore.node.wal.WalCodec;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
@@ -38,7 +39,13 @@ class FormatSchemaTest {
         assertCompatible(
                 "stored.txt",
                 true,
-                Stream.of(ArcState.class, Seals.class, Command.class, SharedLog.LogRecord.class, TopologyDelta.class)
+                Stream.of(
+                                ArcState.class,
+                                Seals.class,
+                                Command.class,
+                                SharedLog.LogRecord.class,
+                                WalCodec.Envelope.class,
+                                TopologyDelta.class)
                         .map(Codec::of));
     }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param writeCount mutations applied by this replica instance
  * @param isDamaged whether some of its documents are unreadable
  * @param isUnrepairable whether no other owner has an intact copy of some of those
+ * @param isBlockedByLogLoss whether the arc has no leader because a majority of its owners has lost log entries
  */
 public record ReplicaStatus(
         Arc arc,
@@ -31,4 +32,5 @@ public record ReplicaStatus(
         long readCount,
         long writeCount,
         @OptionalField(11) boolean isDamaged,
-        @OptionalField(12) boolean isUnrepairable) {}
+        @OptionalField(12) boolean isUnrepairable,
+        @OptionalField(13) boolean isBlockedByLogLoss) {}

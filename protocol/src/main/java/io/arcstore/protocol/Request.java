@@ -111,9 +111,18 @@ public sealed interface Request
     @Tag(3341)
     record Initialize(TopologyDelta topology) implements Request {}
 
-    /** For one minute, lets the arcs of the node recover without {@code nodeIds} and without the controller. */
+    /**
+     * For one minute, lets the arcs of the node recover without {@code nodeIds} and without the controller.
+     *
+     * @param acceptsLogLoss whether they may also recover without entries that a majority of their owners has lost
+     */
     @Tag(41201)
-    record DeclareNodesLost(List<String> nodeIds) implements Request {}
+    record DeclareNodesLost(
+            List<String> nodeIds, @OptionalField(1) boolean acceptsLogLoss) implements Request {
+        public DeclareNodesLost(List<String> nodeIds) {
+            this(nodeIds, false);
+        }
+    }
 
     /**
      * Asks the process of a node for its {@link Response.NodeDescription}. It announces an {@link Initialize}, so the

@@ -1,8 +1,10 @@
 package io.arcstore.raft;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The votes of one election round, and what they entitle the candidate to.
@@ -26,9 +28,27 @@ final class Ballot {
     }
 
     private final Map<String, Long> tokens = new LinkedHashMap<>();
+    private final Set<String> nodesWithLostEntries = new LinkedHashSet<>();
+    private final Set<String> nodesWithWholeLog = new LinkedHashSet<>();
 
-    void addVote(String nodeId, long token) {
-        tokens.put(nodeId, token);
+    void addVote(String nodeId, RaftMessage.VoteReply vote) {
+        tokens.put(nodeId, vote.token());
+        if (vote.hasLostEntries()) {
+            nodesWithLostEntries.add(nodeId);
+        } else if (!vote.isEmpty()) {
+            nodesWithWholeLog.add(nodeId);
+        }
+    }
+
+    /** Returns whether a voter has lost entries, and a majority without any whole log can have committed one of them. */
+    boolean mayHaveLostCommit(Membership membership) {
+        Set<String> unverifiedNodes = new LinkedHashSet<>(membership.getNodeIds());
+        unverifiedNodes.removeAll(nodesWithWholeLog);
+        unverifiedNodes.addAll(nodesWithLostEntries);
+        int setSize = membership.isJoint()
+                ? Math.min(membership.voters().size(), membership.outgoing().size())
+                : membership.voters().size();
+        return !nodesWithLostEntries.isEmpty() && unverifiedNodes.size() > setSize / 2;
     }
 
     int getVoteCount() {

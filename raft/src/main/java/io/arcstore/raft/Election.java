@@ -30,13 +30,14 @@ final class Election {
 
     private final Replica replica;
     private final RaftHost host;
-    /** The round that got the vote of this instance in the current term. */
-    private long votedRound = NO_ROUND;
+    /** The round that got the vote of this instance in the current term. An earlier process may have voted in the stored one. */
+    private long votedRound = NO_CANDIDATE;
 
     private @Nullable Round round;
     private boolean isScheduled;
     private long deadlineNanos;
     private int failedRoundCount;
+    private boolean isBlockedByLogLoss;
 
     private static final class Round {
         final VoteRequest request;
@@ -87,7 +88,12 @@ final class Election {
         round = null;
     }
 
+    boolean isBlockedByLogLoss() {
+        return isBlockedByLogLoss;
+    }
+
     void onLeaderFound() {
+        isBlockedByLogLoss = false;
         round = null;
         isScheduled = false;
         failedRoundCount = 0;
@@ -114,9 +120,7 @@ final class Election {
     }
 
     void onVoteRequest(String candidateId, VoteRequest request) {
-        RaftLog log = replica.log;
-        boolean isGranted = request.lastTerm() > log.getLastTerm()
-                || (request.lastTerm() == log.getLastTerm() && request.lastIndex() >= log.getLastIndex());
+        boolean isGranted = !replica.log.getEnd().isAfter(getLogEnd(request));
         if (request.isPreVote()) {
             replica.forgetLeader(candidateId);
             replica.contactFollower(candidateId);
@@ -130,7 +134,7 @@ final class Election {
                 scheduleAfter(COMPLETION_NANOS + getRetryNanos());
             }
         }
-        VoteReply reply = new VoteReply(replica.getTerm(), request.round(), replica.self.token(), isGranted);
+        VoteReply reply = createReply(request, isGranted);
         if (isGranted) {
             castVote(request, () -> host.send(candidateId, reply));
         } else {
@@ -140,7 +144,7 @@ final class Election {
 
     void onVoteReply(String voterId, VoteReply reply) {
         if (round != null && round.request.round() == reply.round() && reply.isGranted()) {
-            round.ballot.addVote(voterId, reply.token());
+            round.ballot.addVote(voterId, reply);
             countVotes(round, false);
         }
     }
@@ -161,9 +165,21 @@ final class Election {
                 host.send(nodeId, started.request);
             }
         }
-        castVote(
-                started.request,
-                () -> onVoteReply(replica.self.nodeId(), new VoteReply(term, roundId, replica.self.token(), true)));
+        castVote(started.request, () -> onVoteReply(replica.self.nodeId(), createReply(started.request, true)));
+    }
+
+    private VoteReply createReply(VoteRequest request, boolean isGranted) {
+        return new VoteReply(
+                replica.getTerm(),
+                request.round(),
+                replica.self.token(),
+                isGranted,
+                replica.log.getLostEnd().isAfter(getLogEnd(request)),
+                replica.log.getMembership() == null && replica.log.getLostEnd().equals(LogPosition.NONE));
+    }
+
+    private static LogPosition getLogEnd(VoteRequest request) {
+        return new LogPosition(request.lastTerm(), request.lastIndex());
     }
 
     /** Only a vote that follows a gap in the terms waits for the disk. */
@@ -177,6 +193,12 @@ final class Election {
         boolean hasLostNodes = !host.getLostNodes().isEmpty();
         Outcome outcome = counted.ballot.getOutcome(membership, getRequiredNodes(), host.getLostNodes());
         if (outcome == Outcome.INSUFFICIENT) {
+            return;
+        }
+        isBlockedByLogLoss = outcome == Outcome.ALL_NODES
+                && counted.ballot.mayHaveLostCommit(membership)
+                && !host.isLogLossAccepted();
+        if (isBlockedByLogLoss) {
             return;
         }
         if (counted.request.isPreVote()) {

@@ -4,8 +4,11 @@ import java.util.List;
 
 /** Consecutive entries that follow the entry at {@code previousIndex}, and the commit index and term known when they were stored. */
 public record LogSlice(long previousIndex, long previousTerm, List<Entry> entries, long commitIndex, long currentTerm) {
-    /** Returns whether this slice holds only the term of a replica that has no log yet. */
-    boolean isTermOnly() {
-        return previousIndex == 0 && entries.isEmpty();
+    public LogPosition getEnd() {
+        return new LogPosition(
+                entries.isEmpty()
+                        ? previousTerm
+                        : entries.get(entries.size() - 1).term(),
+                previousIndex + entries.size());
     }
 }

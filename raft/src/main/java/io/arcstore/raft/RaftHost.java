@@ -19,6 +19,12 @@ public interface RaftHost {
     /** Stores a part of the log after those stored before, and calls {@code onDurable} once all of them are durable. */
     void persist(LogSlice slice, Runnable onDurable);
 
+    /**
+     * Reports that the current term of the log has increased. The host may give a later instance the same token only if that
+     * instance has this term, and every entry that was reported as durable.
+     */
+    void onTermChanged();
+
     /** Asks for the state machine to be replaced by a snapshot from {@code leaderId}. It is repeated until that happens. */
     void requestSnapshot(String leaderId);
 
@@ -36,4 +42,7 @@ public interface RaftHost {
 
     /** Returns the nodes that an operator has declared lost. */
     List<String> getLostNodes();
+
+    /** Returns whether an operator has allowed a recovery that may drop the entries up to {@link RaftLog#getLostEnd}. */
+    boolean isLogLossAccepted();
 }

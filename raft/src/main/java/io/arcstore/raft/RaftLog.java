@@ -33,6 +33,7 @@ public final class RaftLog {
     private long commitIndex;
     private long currentTerm;
 
+    private LogPosition lostEnd = LogPosition.NONE;
     private @Nullable UnloadedEntries unloaded;
 
     public long getBaseIndex() {
@@ -47,16 +48,37 @@ public final class RaftLog {
         return getTerm(lastIndex);
     }
 
+    public LogPosition getEnd() {
+        return new LogPosition(getLastTerm(), lastIndex);
+    }
+
+    /** Returns a bound of the entries that this replica may have acknowledged and no longer holds, or {@link LogPosition#NONE}. */
+    public LogPosition getLostEnd() {
+        return lostEnd;
+    }
+
+    public void setLostEnd(LogPosition position) {
+        lostEnd = position;
+    }
+
+    /** Returns an empty log with the current term, for which all entries of this one are lost. */
+    public RaftLog createEmptySuccessor() {
+        RaftLog successor = new RaftLog();
+        successor.observeTerm(getCurrentTerm());
+        successor.lostEnd = LogPosition.max(lostEnd, getEnd());
+        return successor;
+    }
+
     public long getCommitIndex() {
         return commitIndex;
     }
 
     /** Returns the highest term that this log has held or been told of. */
-    long getCurrentTerm() {
+    public long getCurrentTerm() {
         return Math.max(currentTerm, getLastTerm());
     }
 
-    void observeTerm(long term) {
+    public void observeTerm(long term) {
         currentTerm = Math.max(currentTerm, term);
     }
 
@@ -128,25 +150,27 @@ public final class RaftLog {
         return 0;
     }
 
-    /** Adds a stored slice during startup. One that does not connect to the log starts it afresh. */
-    public void replay(LogSlice slice, long appliedIndex) {
+    /**
+     * Adds a stored slice during startup. If there is a gap before it, the state machine, which has applied {@code appliedIndex},
+     * must cover that gap. Otherwise only the term is taken, and the result is false.
+     */
+    public boolean replay(LogSlice slice, long appliedIndex) {
         observeTerm(slice.currentTerm());
-        if (slice.isTermOnly()) {
-            // The crash may have undone the deletion of an earlier replica of this arc. Its log must then stay,
-            // because a split in it creates arcs that have acknowledged entries here.
-            return;
-        }
-        if (!mergeIfConnected(slice, appliedIndex)) {
+        if (!mergeIfConnected(slice)) {
+            if (slice.previousIndex() > appliedIndex) {
+                return false;
+            }
             reset(slice.previousIndex(), slice.previousTerm());
             merge(slice.previousIndex(), slice.entries());
         }
         commitIndex = Math.max(Math.min(commitIndex, lastIndex), slice.commitIndex());
+        return true;
     }
 
     /** A checkpoint may repeat entries that are already compacted here. Those are skipped. */
-    private boolean mergeIfConnected(LogSlice slice, long appliedIndex) {
+    private boolean mergeIfConnected(LogSlice slice) {
         List<Entry> newEntries = slice.entries();
-        long skippedCount = baseIndex <= appliedIndex ? Math.max(0, baseIndex - slice.previousIndex()) : 0;
+        long skippedCount = Math.max(0, baseIndex - slice.previousIndex());
         if (skippedCount > newEntries.size()) {
             return true;
         }
@@ -207,12 +231,17 @@ public final class RaftLog {
     }
 
     /** Aligns the log with a state machine that has applied {@code index}. A log that lacks this entry is discarded. */
-    public void attachToState(long index, long term, Membership membership) {
+    public void alignToState(long index, long term) {
         if (getTerm(index) != term) {
             reset(index, term);
         }
-        baseMembership = membership;
         commitTo(index);
+    }
+
+    /** Like {@link #alignToState}, and sets the membership of that state. */
+    public void attachToState(long index, long term, Membership membership) {
+        alignToState(index, term);
+        baseMembership = membership;
     }
 
     void append(Entry entry) {

@@ -1,5 +1,6 @@
 package io.arcstore.raft;
 
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 
@@ -42,9 +43,21 @@ public sealed interface RaftMessage {
     record VoteRequest(long term, long round, boolean isPreVote, long lastIndex, long lastTerm)
             implements RaftMessage {}
 
-    /** The answer of the instance {@code token}, whose own term is {@code term}. */
+    /**
+     * The answer of the instance {@code token}, whose own term is {@code term}.
+     *
+     * @param hasLostEntries whether the voter may have acknowledged, and lost, entries that the candidate lacks
+     * @param isEmpty whether the voter knows of no log of its own, as on a disk that was emptied
+     */
     @Tag(45311)
-    record VoteReply(long term, long round, long token, boolean isGranted) implements RaftMessage {}
+    record VoteReply(
+            long term,
+            long round,
+            long token,
+            boolean isGranted,
+            @OptionalField(1) boolean hasLostEntries,
+            @OptionalField(2) boolean isEmpty)
+            implements RaftMessage {}
 
     /** Asks an up-to-date follower to start an election at once, to transfer the leadership. */
     @Tag(27685)

@@ -102,6 +102,11 @@ public final class Replica {
         return hasLiveLeader() ? List.of() : election.getAwaitedNodes();
     }
 
+    /** Returns whether an election has failed only because too many of the voters have lost entries. */
+    public boolean isBlockedByLogLoss() {
+        return election.isBlockedByLogLoss();
+    }
+
     /**
      * Starts the first term of a group that a split has created. The entry of the split names the leader, so all
      * replicas agree on it without an election.
@@ -210,6 +215,7 @@ public final class Replica {
         if (observedTerm > term) {
             term = observedTerm;
             log.observeTerm(term);
+            host.onTermChanged();
             stepDown();
             follower.onNewTerm();
             election.onNewTerm();

@@ -74,7 +74,7 @@ class BallotTest {
     private static Ballot createBallot(Voter... votes) {
         Ballot ballot = new Ballot();
         for (Voter vote : votes) {
-            ballot.addVote(vote.nodeId(), vote.token());
+            ballot.addVote(vote.nodeId(), new RaftMessage.VoteReply(1, 1, vote.token(), true, false, false));
         }
         return ballot;
     }

@@ -96,6 +96,14 @@ final class ScriptedNode implements RaftHost {
     }
 
     @Override
+    public void onTermChanged() {}
+
+    @Override
+    public boolean isLogLossAccepted() {
+        return false;
+    }
+
+    @Override
     public void requestSnapshot(String leaderId) {
         snapshotRequests.add(leaderId);
     }

@@ -15,6 +15,7 @@ import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.net.NodeLoop;
 import io.arcstore.server.net.NodeNetwork;
 import io.arcstore.storage.DataDirectory;
+import io.arcstore.storage.SharedMemoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,12 +39,15 @@ final class NodeServer implements AutoCloseable {
     private final NodeNetwork network;
     private final ClusterJoiner joiner;
     private final HistoryProber historyProber;
+    private final SharedMemoryFile restartMemory;
     private @Nullable Node node;
     private List<Path> quarantines = List.of();
 
     NodeServer(NodeConfiguration configuration) {
         this.configuration = configuration;
         network = new NodeNetwork(configuration, loop, this::handleRequest);
+        restartMemory =
+                new SharedMemoryFile(Path.of("/dev/shm"), configuration.member().id());
         joiner = new ClusterJoiner(configuration, loop, network::getAnnouncedAddresses);
         historyProber = new HistoryProber(configuration, loop);
     }
@@ -53,13 +57,14 @@ final class NodeServer implements AutoCloseable {
         PrivateFiles.restrictTree(directory.getPath());
         quarantines = directory.listQuarantines();
         DataDirectory.Stores stores = directory.openStores(
-                MemoryBudget.ofHeap(configuration.heapBytes()).storeBytes(), loop, loop::reportFailure);
+                MemoryBudget.ofHeap(configuration.heapBytes()).storeBytes(), loop, this::reportStoreFailure);
         NodePorts ports = new NodePorts(
                 loop,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 network.getTransport(),
                 stores.log(),
-                stores.documents());
+                stores.documents(),
+                restartMemory);
         CompletableFuture<Node> recovery = new CompletableFuture<>();
         loop.execute(() -> recovery.complete(recoverNode(ports)));
         CompletableFuture.anyOf(termination, recovery).join();
@@ -79,10 +84,17 @@ final class NodeServer implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         joiner.close();
         historyProber.close();
         loop.close();
+        restartMemory.close();
+    }
+
+    /** After a failed sync, the page cache can show records that are not on the disk. */
+    private void reportStoreFailure(Throwable failure) {
+        restartMemory.invalidateWatermark();
+        loop.reportFailure(failure);
     }
 
     private Node recoverNode(NodePorts ports) {

@@ -66,9 +66,13 @@ final class SegmentFormat {
         return blockIndex + (isParityIndex(blockIndex + 1) ? 2 : 1);
     }
 
-    static void xorBody(byte[] target, byte[] block) {
+    /** Both blocks come from {@link ByteBuffer#allocate}. */
+    @SuppressWarnings("ByteBufferBackingArray")
+    static void xorBody(ByteBuffer targetBlock, ByteBuffer sourceBlock) {
+        byte[] target = targetBlock.array();
+        byte[] source = sourceBlock.array();
         for (int offset = BODY_OFFSET; offset < BLOCK_BYTES; offset++) {
-            target[offset] ^= block[offset];
+            target[offset] ^= source[offset];
         }
     }
 

@@ -109,10 +109,6 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         }
     }
 
-    void replay(Consumer<byte[]> consumer) {
-        replay((_, record) -> consumer.accept(record));
-    }
-
     @Override
     public byte[] readRecord(long address) {
         try {

@@ -169,7 +169,7 @@ final class SegmentReaderV2 extends SegmentReader {
             if (kind == BlockKind.INVALID || (kind != BlockKind.DATA && index < blockIndex)) {
                 break;
             }
-            SegmentFormat.xorBody(reconstructed.array(), block.array());
+            SegmentFormat.xorBody(reconstructed, block);
             if (kind != BlockKind.DATA) {
                 reconstructedBlocks.set(blockIndex);
                 return reconstructed;

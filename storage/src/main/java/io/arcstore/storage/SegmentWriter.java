@@ -115,7 +115,7 @@ final class SegmentWriter implements AutoCloseable {
         dataBlock.put(ZERO_BLOCK, 0, dataBlock.remaining()).position(PAYLOAD_OFFSET);
         format.sealBlock(dataBlock, nextBlockIndex++, BlockKind.DATA);
         bufferBlock(dataBlock.array());
-        SegmentFormat.xorBody(parityBlock.array(), dataBlock.array());
+        SegmentFormat.xorBody(parityBlock, dataBlock);
         if (SegmentFormat.isParityIndex(nextBlockIndex)) {
             format.sealBlock(parityBlock, nextBlockIndex++, BlockKind.PARITY);
             bufferBlock(parityBlock.array());

@@ -92,7 +92,7 @@ class DataDirectoryTest {
         String directoryId = readDirectoryId(path);
         try (DataDirectory directory = DataDirectory.open(path, "n1")) {
             DataDirectory.Stores stores = openStores(directory);
-            stores.log().replay(_ -> {});
+            stores.log().replay((_, _) -> {});
             List<String> completed = new ArrayList<>();
             stores.documents().write(List.of(new PutMetadata(new byte[1], new byte[1])), () -> {});
             stores.documents().flush(() -> completed.add("flush"));

@@ -40,6 +40,11 @@ public final class RecoverCommand extends AdminCommand {
                     "The ids of the nodes whose disks are gone, or the addresses of silent seeds. 'status' names both.")
     private List<String> lostNodes = List.of();
 
+    @Option(
+            names = "--accept-log-loss",
+            description = "Continue without the entries that a majority of an arc's owners has lost to damaged logs.")
+    private boolean acceptsLogLoss;
+
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
         ClusterStatus status = client.getStatus();
@@ -47,6 +52,7 @@ public final class RecoverCommand extends AdminCommand {
                 lostNodes.stream().filter(node -> !node.contains(":")).toList();
         lostNodeIds.forEach(status.topology()::getMember);
         if (lostNodeIds.isEmpty()
+                && !acceptsLogLoss
                 && StatusSummary.compute(status).stalenessEvidence().isEmpty()) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,
@@ -65,7 +71,8 @@ public final class RecoverCommand extends AdminCommand {
         requireSurvivingMajorities(status.topology(), lostNodeIds);
         int leaderlessCount = findLeaderlessArcIds(status).size();
         reachableNodeIds.stream()
-                .map(nodeId -> client.callNodeAsync(nodeId, new Request.DeclareNodesLost(lostNodeIds), CALL_TIMEOUT))
+                .map(nodeId -> client.callNodeAsync(
+                        nodeId, new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss), CALL_TIMEOUT))
                 .toList()
                 .forEach(CompletableFuture::join);
         waitForLeaders(client);

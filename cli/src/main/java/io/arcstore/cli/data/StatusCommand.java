@@ -70,6 +70,11 @@ public final class StatusCommand extends ClientCommand {
                 .filter(node -> node.getCounters().getOrDefault("quarantine_directories", 0L) > 0)
                 .forEach(node -> lines.add(
                         "Node " + node.member().id() + " keeps data in a quarantine directory; its log says why."));
+        if (!summary.arcsWithLogLoss().isEmpty()) {
+            lines.add("Unavailable: " + summary.arcsWithLogLoss().size()
+                    + " arcs have damaged logs on a majority of their owners, and may have lost acknowledged writes;"
+                    + " 'arcstore cluster recover --accept-log-loss' continues without them");
+        }
         Table table = new Table(
                 "NODE",
                 "ADDRESS",

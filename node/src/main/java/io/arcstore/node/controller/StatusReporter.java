@@ -109,6 +109,7 @@ public final class StatusReporter {
                 replica.readCount(),
                 replica.writeCount(),
                 replica.isDamaged(),
-                replica.isUnrepairable());
+                replica.isUnrepairable(),
+                replica.isBlockedByLogLoss());
     }
 }

@@ -2,7 +2,7 @@ package io.arcstore.node.core;
 
 import io.arcstore.node.NodeOptions;
 import io.arcstore.node.store.BufferedStore;
-import io.arcstore.node.store.SharedLog;
+import io.arcstore.node.wal.SharedLog;
 import io.arcstore.protocol.Scheduler;
 import java.util.random.RandomGenerator;
 

@@ -54,7 +54,12 @@ final class ArcRaftHost implements RaftHost {
 
     @Override
     public void persist(LogSlice slice, Runnable onDurable) {
-        context.log().append(replica.getArcId(), slice, () -> runUnlessClosed(onDurable));
+        replica.getDurable().appendEntries(slice, () -> runUnlessClosed(onDurable));
+    }
+
+    @Override
+    public void onTermChanged() {
+        replica.getDurable().recordHardState();
     }
 
     @Override
@@ -93,6 +98,11 @@ final class ArcRaftHost implements RaftHost {
     @Override
     public List<String> getLostNodes() {
         return replicas.getLostNodes();
+    }
+
+    @Override
+    public boolean isLogLossAccepted() {
+        return replicas.isLogLossAccepted();
     }
 
     private void runUnlessClosed(Runnable task) {

@@ -9,6 +9,7 @@ import io.arcstore.model.Split;
 import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.lifecycle.DurableReplica;
 import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
@@ -44,6 +45,7 @@ public final class ArcReplica {
     private static final long SUSPENSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final long arcId;
+    private final DurableReplica durable;
     private final NodeContext context;
     private final ReplicaSet replicas;
     private final Replica raft;
@@ -72,18 +74,16 @@ public final class ArcReplica {
     boolean isDirty;
     boolean isTicking;
 
-    /** {@code log} is already attached to {@code machine}, if there is one. */
-    ArcReplica(
-            long arcId,
-            long token,
-            RaftLog log,
-            @Nullable ArcStateMachine machine,
-            ReplicaSet replicas,
-            NodeContext context) {
-        this.arcId = arcId;
+    /** The log of {@code durable} is already attached to {@code machine}, if there is one. */
+    ArcReplica(DurableReplica durable, @Nullable ArcStateMachine machine, ReplicaSet replicas, NodeContext context) {
+        this.arcId = durable.getId().arcId();
+        this.durable = durable;
         this.context = context;
         this.replicas = replicas;
-        this.raft = new Replica(new Voter(context.nodeId(), token), log, new ArcRaftHost(this, replicas, context));
+        this.raft = new Replica(
+                new Voter(context.nodeId(), durable.getIncarnationId()),
+                durable.getLog(),
+                new ArcRaftHost(this, replicas, context));
         this.machine = machine;
         this.applier = machine == null ? null : createApplier(machine);
     }
@@ -194,7 +194,8 @@ public final class ArcReplica {
                 readCount,
                 machine == null ? 0 : machine.getWriteSample().getMutationCount(),
                 getIntegrity() != Integrity.INTACT,
-                getIntegrity() == Integrity.UNREPAIRABLE);
+                getIntegrity() == Integrity.UNREPAIRABLE,
+                raft.isBlockedByLogLoss());
     }
 
     public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, int maxBytes, @Nullable Position after) {
@@ -208,8 +209,7 @@ public final class ArcReplica {
         }
         observeCommit(state.appliedIndex(), state.appliedTerm());
         // Entries that are committed but not applied may include a split, whose pieces have acknowledged entries here.
-        return state.appliedIndex() > raft.getLog().getCommitIndex()
-                && (isApplied() || machine.getDamage().isSuspended());
+        return state.appliedIndex() > raft.getLog().getCommitIndex() && isAppliedOrSuspended();
     }
 
     /**
@@ -254,6 +254,7 @@ public final class ArcReplica {
         machine = restored;
         applier = createApplier(restored);
         raft.restore(state.appliedIndex(), state.appliedTerm(), state.membership());
+        durable.recordSnapshot();
         markDirty();
     }
 
@@ -282,6 +283,15 @@ public final class ArcReplica {
         return (applier != null && applier.hasBacklog()) || getIntegrity() != Integrity.INTACT;
     }
 
+    /** Returns whether the replica has applied all that it can. */
+    boolean isAppliedOrSuspended() {
+        return isApplied() || (machine != null && machine.getDamage().isSuspended());
+    }
+
+    DurableReplica getDurable() {
+        return durable;
+    }
+
     void onMessage(String senderId, RaftMessage message) {
         if (!(message instanceof RaftMessage.Append append)
                 || append.entries().isEmpty()
@@ -307,6 +317,9 @@ public final class ArcReplica {
             applier.applyCommitted();
         }
         if (machine != null) {
+            if (durable.hasLostEntries() && machine.getMembership().hasVoter(raft.getSelf())) {
+                durable.clearLostEntries();
+            }
             proposePendingOrder(machine);
             raft.compactLog(machine.getAppliedIndex(), false);
         }

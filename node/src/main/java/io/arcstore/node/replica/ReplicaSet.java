@@ -2,21 +2,25 @@ package io.arcstore.node.replica;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.lifecycle.DurableReplica;
+import io.arcstore.node.lifecycle.ReplicaLifecycle;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.Keyspace;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.wal.Checkpointer;
+import io.arcstore.node.wal.WalRecord.SplitOrigin;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.wire.Codec;
+import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.Membership;
-import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.raft.Replica;
 import io.arcstore.raft.Voter;
@@ -24,11 +28,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All replicas of a node. Their documents never overlap in the store.
@@ -36,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica with a state comes only from the creation of the cluster, a split or a snapshot. An empty one is created
  * when a peer addresses an arc that the topology places here, and any replica is deleted when the topology no longer does.
  */
-public final class ReplicaSet implements Checkpointer.Source {
+public final class ReplicaSet {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long LOST_NODES_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -44,43 +51,59 @@ public final class ReplicaSet implements Checkpointer.Source {
     private final ReplicaEnvironment environment;
     private final Long2ObjectLinkedOpenHashMap<ArcReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
     private final Deque<ArcReplica> dirtyReplicas = new ArrayDeque<>();
-    private final UnclaimedLogs unclaimedLogs = new UnclaimedLogs();
+    private final ReplicaLifecycle lifecycle;
     private final DeferredTask tickTask;
     private final WriteBudgets writeBudgets;
     private List<ArcReplica> tickingReplicas = new ArrayList<>();
     private List<String> lostNodes = List.of();
+    private boolean isLogLossAccepted;
     private long lostNodesDeadlineNanos;
 
     public ReplicaSet(NodeContext context, ReplicaEnvironment environment) {
         this.context = context;
         this.environment = environment;
         this.writeBudgets = new WriteBudgets(context, replicas.values());
+        this.lifecycle = new ReplicaLifecycle(
+                context.log(), new LifecycleHost(), context.options().memory().retainedLogBytes());
         this.tickTask = new DeferredTask(context.scheduler(), TICK_NANOS, this::tick);
     }
 
-    /** Opens the stored replicas. Each is a new instance, and so has no vote until the others admit it. */
+    /** Recovers the replicas, and opens those that have a state machine in the store. */
     public void load(StoredMetadata metadata) {
         Map<Long, ArcStateMachine> machines = StateMachineLoader.loadMachines(context, metadata);
-        Map<Long, Long> appliedIndexes = new HashMap<>();
-        machines.forEach((arcId, machine) -> appliedIndexes.put(arcId, machine.getAppliedIndex()));
-        unclaimedLogs.addLogs(
-                context.log().replay(appliedIndexes, context.options().memory().retainedLogBytes()));
-        machines.values().forEach(machine -> addReplica(machine, Replica.createToken(context.random())));
-
+        Map<Long, LogPosition> storedPositions = new LinkedHashMap<>();
+        machines.forEach((arcId, machine) -> storedPositions.put(arcId, getPosition(machine.getState())));
+        Topology topology = context.topology().find();
+        boolean isLogCurrent =
+                lifecycle.recoverReplicas(storedPositions, topology == null ? null : topology.getClusterId());
+        machines.values().forEach(this::addStoredReplica);
+        context.log()
+                .getDamageDescriptions()
+                .forEach(description -> LOGGER.error("Log records are lost: {}. Check the disk.", description));
+        if (!machines.isEmpty()) {
+            LOGGER.info(
+                    "Recovered {} replicas, {} of them with lost entries. The disk is {}.",
+                    machines.size(),
+                    getAll().stream()
+                            .filter(replica -> replica.getDurable().hasLostEntries())
+                            .count(),
+                    isLogCurrent
+                            ? "current, so voters remain voters"
+                            : "not known to be current, so each must be admitted again");
+        }
         for (byte[] value : metadata.getValues(MetadataKind.PARTIAL_SNAPSHOT)) {
             Arc arc = Codec.of(Arc.class).decode(value);
             ArcStateMachine.deleteDocuments(context.store(), arc);
         }
     }
 
-    /** Starts a replica on a state that is in the store, with its stored log if there is one. */
-    public ArcReplica addReplica(ArcStateMachine machine, long token) {
-        ArcState state = machine.getState();
-        RaftLog log = unclaimedLogs.claimLog(state.arc().id());
-        log.attachToState(state.appliedIndex(), state.appliedTerm(), state.membership());
-        ArcReplica replica = new ArcReplica(state.arc().id(), token, log, machine, this, context);
-        unclaimedLogs.trackReplay(replica);
-        return register(replica);
+    /** Starts a replica on a state that is durable in the store. */
+    public void addStoredReplica(ArcStateMachine machine) {
+        addReplica(lifecycle.openStored(machine.getArc().id()), machine);
+    }
+
+    public Checkpointer.Source getCheckpointSource() {
+        return lifecycle;
     }
 
     public @Nullable ArcReplica find(long arcId) {
@@ -173,16 +196,18 @@ public final class ReplicaSet implements Checkpointer.Source {
      * the move that brought the arc back here, and the replica may have acknowledged entries since that move.
      */
     public boolean isUnplaced(ArcReplica replica) {
-        Placement placement = replica.findPlacement();
-        Membership membership = replica.getRaft().getLog().getMembership();
+        return isUnplaced(replica.getDurable(), replica.findPlacement());
+    }
+
+    private boolean isUnplaced(DurableReplica replica, @Nullable Placement placement) {
         return placement != null
-                && (membership == null
-                        || membership.epoch() <= context.topology().get().getEpoch())
+                && replica.getMinEpoch() <= context.topology().get().getEpoch()
                 && !placement.arc().owners().contains(context.nodeId())
                 && !placement.getInvolvedNodes().contains(context.nodeId());
     }
 
-    public void declareNodesLost(List<String> nodeIds) {
+    public void declareNodesLost(List<String> nodeIds, boolean acceptsLogLoss) {
+        isLogLossAccepted = acceptsLogLoss;
         lostNodes = nodeIds;
         lostNodesDeadlineNanos = context.getNanos() + LOST_NODES_NANOS;
         getAll().forEach(ArcReplica::markDirty);
@@ -202,37 +227,11 @@ public final class ReplicaSet implements Checkpointer.Source {
     /** Deletes replicas that are no longer placed here. */
     public void runMaintenance() {
         deleteUnplacedReplicas();
-        unclaimedLogs.discardIfReplayed();
-    }
-
-    @Override
-    public boolean prepareCheckpoint() {
-        long unloadedBytes = 0;
-        for (ArcReplica replica : replicas.values()) {
-            ArcStateMachine machine = replica.findMachine();
-            unloadedBytes +=
-                    replica.getRaft().getLog().getUnloadedBytes(machine == null ? 0 : machine.getAppliedIndex());
-        }
-        if (!unclaimedLogs.isEmpty()
-                || unloadedBytes > context.options().memory().retainedLogBytes()) {
-            return false;
-        }
-        replicas.values().forEach(replica -> replica.getRaft().getLog().loadCommands());
-        return true;
-    }
-
-    @Override
-    public void appendCheckpoint(long maxRetainedBytes) {
-        context.counters().increment(Counter.CHECKPOINTS);
-        for (ArcReplica replica : replicas.values()) {
-            ArcStateMachine machine = replica.findMachine();
-            RaftLog log = replica.getRaft().getLog();
-            if (machine != null) {
-                boolean isRetained =
-                        log.getByteCount(0, machine.getAppliedIndex()) <= maxRetainedBytes / replicas.size();
-                replica.getRaft().persistAfter(isRetained ? log.getBaseIndex() : machine.getAppliedIndex());
-            }
-        }
+        lifecycle.runMaintenance(
+                context.getNanos(),
+                replica -> isUnplaced(
+                        replica,
+                        context.topology().get().findPlacement(replica.getId().arcId())));
     }
 
     ReplicaEnvironment getEnvironment() {
@@ -241,6 +240,10 @@ public final class ReplicaSet implements Checkpointer.Source {
 
     List<String> getLostNodes() {
         return context.getNanos() - lostNodesDeadlineNanos < 0 ? lostNodes : List.of();
+    }
+
+    boolean isLogLossAccepted() {
+        return isLogLossAccepted && context.getNanos() - lostNodesDeadlineNanos < 0;
     }
 
     void markDirty(ArcReplica replica) {
@@ -259,7 +262,7 @@ public final class ReplicaSet implements Checkpointer.Source {
         }
     }
 
-    /** Starts the arcs of a split. They keep the token of the parent, so they inherit its seat if it has one. */
+    /** Starts the arcs of a split. */
     void addPieces(ArcReplica parent, ArcStateMachine parentMachine, List<ArcState> pieces, Voter leader) {
 
         Usage parentUsage = context.store().getUsage(parent.getArcId());
@@ -283,7 +286,10 @@ public final class ReplicaSet implements Checkpointer.Source {
             machine.getResults().copyFrom(parentMachine.getResults());
             machine.loadSeals(parentMachine.getSeals().restrictTo(piece.arc().extent()));
             machine.register(estimate);
-            addReplica(machine, parent.getRaft().getSelf().token()).getRaft().assumeLeader(leader);
+            SplitOrigin origin = new SplitOrigin(parent.getArcId(), getPosition(piece));
+            addReplica(lifecycle.openChild(piece.arc().id(), origin), machine)
+                    .getRaft()
+                    .assumeLeader(leader);
         }
     }
 
@@ -295,8 +301,18 @@ public final class ReplicaSet implements Checkpointer.Source {
             // An older arc here may still split into this one. A newer one is a piece that the topology lacks.
             return null;
         }
-        return register(
-                new ArcReplica(arcId, Replica.createToken(context.random()), new RaftLog(), null, this, context));
+        DurableReplica durable = lifecycle.openEmpty(arcId);
+        return durable == null ? null : register(new ArcReplica(durable, null, this, context));
+    }
+
+    private ArcReplica addReplica(DurableReplica durable, ArcStateMachine machine) {
+        ArcState state = machine.getState();
+        durable.getLog().attachToState(state.appliedIndex(), state.appliedTerm(), state.membership());
+        return register(new ArcReplica(durable, machine, this, context));
+    }
+
+    private static LogPosition getPosition(ArcState state) {
+        return new LogPosition(state.appliedTerm(), state.appliedIndex());
     }
 
     private ArcReplica register(ArcReplica replica) {
@@ -311,7 +327,7 @@ public final class ReplicaSet implements Checkpointer.Source {
 
     private void deleteUnplacedReplicas() {
         for (ArcReplica replica : getAll()) {
-            if (isUnplaced(replica) && replica.isApplied()) {
+            if (isUnplaced(replica) && replica.isAppliedOrSuspended()) {
                 context.counters().increment(Counter.REPLICAS_DELETED);
                 deleteReplica(replica);
             }
@@ -321,6 +337,7 @@ public final class ReplicaSet implements Checkpointer.Source {
     private void deleteReplica(ArcReplica replica) {
         replicas.remove(replica.getArcId());
         replica.close();
+        lifecycle.destroyReplica(replica.getArcId());
     }
 
     private void tick() {
@@ -331,6 +348,29 @@ public final class ReplicaSet implements Checkpointer.Source {
             if (!replica.isClosed() && replica.tick()) {
                 startTicking(replica);
             }
+        }
+    }
+
+    private final class LifecycleHost implements ReplicaLifecycle.Host {
+        @Override
+        public long getAppliedIndex(long arcId) {
+            ArcStateMachine machine = replicas.get(arcId).findMachine();
+            return machine == null ? ReplicaLifecycle.NO_STATE : machine.getAppliedIndex();
+        }
+
+        @Override
+        public long getEpoch() {
+            return context.topology().get().getEpoch();
+        }
+
+        @Override
+        public long createIncarnationId() {
+            return Replica.createToken(context.random());
+        }
+
+        @Override
+        public void flushStore(Runnable onDurable) {
+            context.store().flush(onDurable);
         }
     }
 }

@@ -2,9 +2,8 @@ package io.arcstore.node.wal;
 
 import io.arcstore.node.ErasureDeadline;
 import io.arcstore.node.port.LogStore;
-import io.arcstore.node.store.BufferedStore;
-import io.arcstore.node.store.SharedLog;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -41,7 +40,7 @@ public final class Checkpointer {
 
     private final SharedLog log;
     private final LogStore logStore;
-    private final BufferedStore store;
+    private final Consumer<Runnable> storeFlusher;
     private final Source source;
     private final LongSupplier nanoClock;
     private final long checkpointBytes;
@@ -61,20 +60,20 @@ public final class Checkpointer {
     public Checkpointer(
             SharedLog log,
             LogStore logStore,
-            BufferedStore store,
+            Consumer<Runnable> storeFlusher,
             Source source,
             LongSupplier nanoClock,
             long checkpointBytes) {
         this.log = log;
         this.logStore = logStore;
-        this.store = store;
+        this.storeFlusher = storeFlusher;
         this.source = source;
         this.nanoClock = nanoClock;
         this.checkpointBytes = Math.min(checkpointBytes, logStore.getMaxCheckpointBytes());
     }
 
-    /** Starts a checkpoint if one is due. */
-    public void runMaintenance() {
+    /** Starts a checkpoint if one is due, and returns whether it did. */
+    public boolean runMaintenance() {
         long nowNanos = nanoClock.getAsLong();
         if (log.getEntryCount() != observedEntryCount) {
             observedEntryCount = log.getEntryCount();
@@ -87,9 +86,11 @@ public final class Checkpointer {
                         || nowNanos - needsPurgeSinceNanos >= MAX_PURGE_DELAY_NANOS);
         boolean isLarge = logStore.getWrittenBytes() - writtenBytesAtCheckpoint >= checkpointBytes
                 || log.getEntryCount() - entryCountAtCheckpoint >= MAX_ENTRY_COUNT;
-        if ((isPurgeDue || isLarge) && prepareStart()) {
+        boolean isStarting = (isPurgeDue || isLarge) && prepareStart();
+        if (isStarting) {
             startCheckpoint(isPurgeDue, 0);
         }
+        return isStarting;
     }
 
     /**
@@ -101,7 +102,7 @@ public final class Checkpointer {
             isFinalStarted = true;
             startCheckpoint(true, log.getMaxUnsyncedBytes());
         }
-        return isFinalStarted && !isInProgress;
+        return isFinalStarted && !isInProgress && log.areRequiredRecordsDurable();
     }
 
     private boolean prepareStart() {
@@ -121,7 +122,7 @@ public final class Checkpointer {
         entryCountAtCheckpoint = log.getEntryCount();
         log.runWhenDurable(() -> {
             writtenBytesAtCheckpoint = logStore.getWrittenBytes();
-            store.flush(() -> logStore.deleteBefore(marker, () -> isInProgress = false));
+            storeFlusher.accept(() -> logStore.deleteBefore(marker, () -> isInProgress = false));
         });
     }
 }

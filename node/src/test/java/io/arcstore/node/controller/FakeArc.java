@@ -66,6 +66,7 @@ final class FakeArc {
                 0,
                 0,
                 false,
+                false,
                 false);
     }
 

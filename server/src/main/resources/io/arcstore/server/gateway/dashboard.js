@@ -163,6 +163,9 @@ function renderBlockers() {
   if (restartedArcCount > 0) {
     awaitedNodes.push({node: 'controller', reason: `has no leader, and is needed by ${restartedArcCount} restarted arcs`});
   }
+  if (cluster.arcs_with_log_loss.length > 0) {
+    awaitedNodes.push({node: 'owners', reason: `have lost log entries of ${cluster.arcs_with_log_loss.length} arcs`});
+  }
   renderTable(
     'blockers',
     [{title: 'Node', getValue: blocker => blocker.node}, {title: 'Reason', getValue: blocker => blocker.reason}],

@@ -4,6 +4,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.Request;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.RandomSource;
@@ -37,12 +38,55 @@ final class DiskReplacer {
 
     /** Kills {@code node}, and replaces its disk if that is safe. */
     void replaceDisk(SimulatedNode node, boolean isEmpty) {
+        killAndChangeDisk(node, () -> restoreImage(node, isEmpty));
+    }
+
+    /** Kills {@code node}, and makes a range of its log records unreadable if that is safe. */
+    void damageLog(SimulatedNode node) {
+        killAndChangeDisk(node, () -> {
+            DiskImage image = node.copyDisk();
+            int recordCount = image.getLogRecordCount();
+            if (recordCount > 0) {
+                cluster.getEnvironment().coverage().increment("logs_damaged");
+                int startIndex = random.nextInt(recordCount);
+                node.restoreDisk(
+                        image.withLostLogRecords(startIndex, random.drawBoundaryBiased(startIndex + 1, recordCount)));
+            }
+        });
+    }
+
+    /**
+     * From now on, acts as the operator for an arc with one damaged log and one replica that has no state. Nothing tells the latter
+     * from an emptied disk, so the arc waits by design. The final checks still demand that no write is lost.
+     */
+    void acceptUnverifiableLosses() {
+        if (cluster.getEnvironment().coverage().getCount("logs_damaged") == 0) {
+            return;
+        }
+        for (String nodeId : cluster.getNodeIds()) {
+            if (cluster.getInspector().listReplicas(nodeId).stream()
+                    .anyMatch(
+                            replica -> replica.getRaft().isBlockedByLogLoss() && hasEmptyReplica(replica.getArcId()))) {
+                cluster.getEnvironment().coverage().increment("log_losses_accepted");
+                cluster.getOperator().callNode(nodeId, new Request.DeclareNodesLost(List.of(), true));
+            }
+        }
+        cluster.getEnvironment().events().schedule(3 * SECOND, this::acceptUnverifiableLosses);
+    }
+
+    private boolean hasEmptyReplica(long arcId) {
+        return cluster.getNodeIds().stream()
+                .map(nodeId -> cluster.getInspector().findReplica(nodeId, arcId))
+                .anyMatch(replica -> replica != null && replica.findMachine() == null);
+    }
+
+    private void killAndChangeDisk(SimulatedNode node, Runnable change) {
         damagedNodeIds.removeIf(cluster.getInspector()::isRecovered);
         node.kill();
         int otherDamagedCount = damagedNodeIds.size() - (damagedNodeIds.contains(node.getId()) ? 1 : 0);
         if (otherDamagedCount < getReplicationFactor() / 2) {
             damagedNodeIds.add(node.getId());
-            restoreImage(node, isEmpty);
+            change.run();
         }
     }
 

@@ -71,7 +71,9 @@ final class FaultInjector {
     }
 
     boolean replacesDisks() {
-        return kinds.contains(FaultKind.EMPTY_DISK) || kinds.contains(FaultKind.ROLLED_BACK_DISK);
+        return kinds.contains(FaultKind.DAMAGED_LOG)
+                || kinds.contains(FaultKind.EMPTY_DISK)
+                || kinds.contains(FaultKind.ROLLED_BACK_DISK);
     }
 
     /** Ends every fault and starts every node, removed ones included. */
@@ -147,6 +149,7 @@ final class FaultInjector {
             case HUNG_STORE -> enableFlag(disk::setStoreHung);
             case FULL_DISK -> fillDisks(node);
             case FAILED_SYNC -> failSync(node, disk);
+            case DAMAGED_LOG -> stopNode(node, () -> diskReplacer.damageLog(node));
             case EMPTY_DISK, ROLLED_BACK_DISK ->
                 stopNode(node, () -> diskReplacer.replaceDisk(node, kind == FaultKind.EMPTY_DISK));
         };

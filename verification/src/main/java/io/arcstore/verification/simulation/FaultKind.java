@@ -32,6 +32,8 @@ enum FaultKind {
     HUNG_STORE,
     FULL_DISK,
     FAILED_SYNC,
+    /** Restarts a node whose log has lost a range of records to damage. */
+    DAMAGED_LOG,
     EMPTY_DISK,
     ROLLED_BACK_DISK
 }

@@ -81,9 +81,17 @@ final class MinorityOutage {
         } else if (!hasSpareMember && !faulty.isRunning() && random.nextBoolean()) {
             restartAllWithout(faulty);
         } else if (!hasSpareMember || state.settings().rebuildDelayMillis() * MILLISECOND > 4 * CALL_TIMEOUT_NANOS) {
-            cluster.getEnvironment().coverage().increment("restarts_after_demotion");
-            cluster.runFor(demotionNanos + 2 * SECOND);
-            other.kill();
+            if (random.nextBoolean()) {
+                cluster.getEnvironment().coverage().increment("restarts_after_demotion");
+                cluster.runFor(demotionNanos + 2 * SECOND);
+                other.cutPower();
+            } else {
+                cluster.getEnvironment().coverage().increment("process_restarts_during_outage");
+                cluster.waitUntil(
+                        other.getId() + " has synced its log",
+                        () -> other.getProcess().getDisk().getLog().getUnsyncedBytes() == 0);
+                other.kill();
+            }
             other.start();
         }
     }
@@ -98,7 +106,7 @@ final class MinorityOutage {
         cluster.getEnvironment().coverage().increment("nodes_declared_lost");
         for (SimulatedNode node : cluster.getNodes()) {
             if (!node.equals(lost)) {
-                node.kill();
+                node.cutPower();
                 node.start();
             }
         }

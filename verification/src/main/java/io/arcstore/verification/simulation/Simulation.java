@@ -125,8 +125,10 @@ public final class Simulation {
     private void startFaults() {
         boolean hasDamage = config.settings().replicationFactor() > 1 && random.drawChance(0.25);
         boolean hasOnlyDamage = hasDamage && faults.replacesDisks();
-        if (hasDamage) {
+        if (hasDamage || faults.replacesDisks()) {
             admin.keepRedundancy();
+        }
+        if (hasDamage) {
             damage.start(/* isLimitedToMinority= */ !hasOnlyDamage);
         }
         if (!hasOnlyDamage) {
@@ -136,6 +138,7 @@ public final class Simulation {
 
     private void demandProgress() {
         cluster.runFor(SETTLE_NANOS);
+        diskReplacer.acceptUnverifiableLosses();
         cluster.awaitHealthy();
         cluster.getOperator().awaitResume();
         checker.awaitIdle();
@@ -144,6 +147,9 @@ public final class Simulation {
             diskReplacer.replaceAllButOneCopy();
         } else if (percentile < 45 && cluster.getTopology().getSettings().replicationFactor() > 1) {
             new MinorityOutage(cluster, data.getRoots(), config.options().demotionNanos()).runOutage(faults);
+            cluster.runFor(SETTLE_NANOS);
+        } else if (percentile >= 75) {
+            new LifecycleWorkload(cluster, data).runSteps();
             cluster.runFor(SETTLE_NANOS);
         }
         checker.awaitConvergence();

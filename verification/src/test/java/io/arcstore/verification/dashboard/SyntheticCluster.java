@@ -160,6 +160,7 @@ final class SyntheticCluster implements InvocationHandler {
                 ledSamples * (arc.id() * arc.id() % 101),
                 ledSamples * (isGiantPiece(arc) ? 5000 : 8),
                 false,
+                false,
                 false);
     }
 

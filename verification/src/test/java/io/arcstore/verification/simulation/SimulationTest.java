@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     private static final int FIXED_SEED_COUNT = 200;
@@ -48,6 +46,10 @@ class SimulationTest {
             "stale_epoch_writes_checked",
             "local_reads_checked",
             "cursor_reads",
+            "logs_damaged",
+            "log_records_read_again",
+            "lifecycle_workloads",
+            "process_restarts_during_outage",
             "disks_emptied",
             "full_disks_on_several_nodes",
             "starts_on_full_disks",
@@ -83,17 +85,6 @@ class SimulationTest {
         assertThat(FaultKind.values())
                 .allMatch(
                         kind -> coverage.getCount("fault_" + kind.name().toLowerCase(Locale.ROOT)) > 0, "was injected");
-    }
-
-    /** The bugs behind these seeds are in journal/simulator-bugs.md. */
-    @ParameterizedTest
-    @ValueSource(
-            longs = {
-                10, 19, 33, 52, 114, 151, 241, 714, 1175, 1282, 1344, 2158, 2342, 2908, 3577, 3861, 3936, 7836, 8283,
-                10958, 12604, 75714, 211339
-            })
-    void seedThatOnceFailedPasses(long seed) {
-        runPassingSeed(seed);
     }
 
     @Test

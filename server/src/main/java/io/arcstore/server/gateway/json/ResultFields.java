@@ -82,7 +82,8 @@ public final class ResultFields {
                 .addObjects(
                         "arcs_awaiting_controller",
                         summary.arcsAwaitingController(),
-                        arcId -> writer.addLong("id", arcId));
+                        arcId -> writer.addLong("id", arcId))
+                .addObjects("arcs_with_log_loss", summary.arcsWithLogLoss(), arcId -> writer.addLong("id", arcId));
     }
 
     private static JsonWriter addRoot(JsonWriter writer, ClusterStatus status, Position root) {

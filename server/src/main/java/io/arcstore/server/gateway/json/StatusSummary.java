@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param awaitedNodesByArc for each arc that cannot elect a leader, the unreachable nodes that it waits for
  * @param arcsAwaitingController the arcs whose owners are all reachable, but which cannot recover from their restarts until
  *     the controller has a leader
+ * @param arcsWithLogLoss the arcs that have no leader because a majority of their owners has lost log entries
  * @param resumeBlockers the nodes that would make a resume fail; empty unless the cluster is draining
  * @param stalenessEvidence why the nodes distrust their disks; empty unless that keeps the controller or a node from serving
  */
@@ -30,6 +31,7 @@ public record StatusSummary(
         Backlog backlog,
         Map<Long, Set<String>> awaitedNodesByArc,
         List<Long> arcsAwaitingController,
+        List<Long> arcsWithLogLoss,
         List<ControllerResponse.Blocker> resumeBlockers,
         List<String> stalenessEvidence) {
     public static StatusSummary compute(ClusterStatus status) {
@@ -53,6 +55,13 @@ public record StatusSummary(
                 backlog,
                 awaitedNodes,
                 hasController ? List.of() : findArcsAwaitingController(statuses),
+                statuses.stream()
+                        .flatMap(node -> node.replicas().stream())
+                        .filter(ReplicaStatus::isBlockedByLogLoss)
+                        .map(replica -> replica.arc().id())
+                        .distinct()
+                        .sorted()
+                        .toList(),
                 status.isDraining() ? ResumeBlockers.findNodeBlockers(status.topology(), statuses, backlog) : List.of(),
                 describeEvidence(statuses, !hasController && !awaitedNodes.containsKey(Arc.CONTROLLER_ID)));
     }
@@ -106,7 +115,8 @@ public record StatusSummary(
         return replicas.size() >= arc.owners().size()
                 && replicas.stream()
                         .allMatch(replica -> replica.awaitedNodes().isEmpty()
-                                && replica.liveVoters().isEmpty())
+                                && replica.liveVoters().isEmpty()
+                                && !replica.isBlockedByLogLoss())
                 && !isMajority(replicas.stream().filter(ReplicaStatus::isVoter).count(), arc);
     }
 

@@ -32,6 +32,9 @@ public final class ClusterChecker {
         ClusterChecker checker = new ClusterChecker(cluster);
         cluster.getNetwork().addObserver(checker.consensusMonitor::observeMessage);
         cluster.getNetwork().addObserver(new TopologyMonitor(cluster)::observeMessage);
+        DurabilityMonitor durabilityMonitor = new DurabilityMonitor(cluster);
+        cluster.getNetwork().addObserver(durabilityMonitor::observeMessage);
+        cluster.getNetwork().setTopologyObserver(durabilityMonitor::observeTopology);
         WriteMonitor writeMonitor = new WriteMonitor(cluster);
         cluster.getNetwork().setCallObserver(writeMonitor::observeCall);
         writeMonitor.pollFences();

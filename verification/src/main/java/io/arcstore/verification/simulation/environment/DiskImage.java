@@ -1,16 +1,33 @@
 package io.arcstore.verification.simulation.environment;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The immutable content of a data directory. */
 public final class DiskImage {
     public static final DiskImage EMPTY = new DiskImage(List.of(), new StoreContent());
 
+    static final byte[] LOST_RECORD = {-1};
+
+    /** A record that was lost to damage is {@link #LOST_RECORD}. */
     final List<byte[]> logRecords;
+
     final StoreContent storeContent;
 
     DiskImage(List<byte[]> logRecords, StoreContent storeContent) {
         this.logRecords = logRecords;
         this.storeContent = storeContent;
+    }
+
+    public int getLogRecordCount() {
+        return logRecords.size();
+    }
+
+    /** Returns a copy in which the log records from {@code startIndex} to before {@code endIndex} are damaged beyond repair. */
+    public DiskImage withLostLogRecords(int startIndex, int endIndex) {
+        List<byte[]> records = new ArrayList<>(logRecords);
+        Collections.fill(records.subList(startIndex, endIndex), LOST_RECORD);
+        return new DiskImage(records, storeContent);
     }
 }

@@ -1,5 +1,6 @@
 package io.arcstore.verification.simulation.environment;
 
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -30,6 +32,7 @@ public final class Network {
     private final List<MessageHold> holds = new ArrayList<>();
     private final List<Consumer<Envelope>> observers = new ArrayList<>();
     private Function<Request, Consumer<Response>> callObserver = _ -> _ -> {};
+    private BiConsumer<String, Topology> topologyObserver = (_, _) -> {};
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
 
     public Network(Environment environment) {
@@ -44,6 +47,17 @@ public final class Network {
     /** Shows {@code observer} each client request as a node handles it, and the consumer that it returns the response. */
     public void setCallObserver(Function<Request, Consumer<Response>> observer) {
         callObserver = observer;
+    }
+
+    /** Calls {@code observer} with a node id and each topology that the node loads or adopts. */
+    public void setTopologyObserver(BiConsumer<String, Topology> observer) {
+        topologyObserver = observer;
+    }
+
+    void reportTopology(String nodeId, @Nullable Topology topology) {
+        if (topology != null) {
+            topologyObserver.accept(nodeId, topology);
+        }
     }
 
     public NetworkConditions getConditions() {

@@ -2,6 +2,7 @@ package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.node.Node;
 import io.arcstore.node.NodePorts;
+import io.arcstore.node.port.RestartMemory;
 import io.arcstore.node.port.Transport;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.Request;
@@ -29,6 +30,7 @@ public final class NodeProcess {
     NodeProcess(
             String nodeId,
             DiskImage image,
+            RestartMemory restartMemory,
             Network network,
             RandomSource random,
             Function<NodePorts, Node> endpointFactory) {
@@ -37,7 +39,7 @@ public final class NodeProcess {
         this.loop = new EventLoop(nodeId, network.environment.events(), random.fork());
         this.disk = new SimulatedDisk(image, loop, random.fork(), network.environment.coverage());
         this.endpoint = endpointFactory.apply(
-                new NodePorts(loop, random.fork(), new PeerTransport(), disk.getLog(), disk.getStore()));
+                new NodePorts(loop, random.fork(), new PeerTransport(), disk.getLog(), disk.getStore(), restartMemory));
     }
 
     public EventLoop getLoop() {
@@ -57,6 +59,13 @@ public final class NodeProcess {
         List<Response> responses = new ArrayList<>();
         endpoint.onRequest(new Request.GetNodeStatus(), responses::add);
         return (Response.NodeStatus) responses.getFirst();
+    }
+
+    void startEndpoint() {
+        Runnable topologyReporter = () -> network.reportTopology(nodeId, endpoint.getTopology());
+        endpoint.start();
+        endpoint.addTopologyListener(topologyReporter);
+        topologyReporter.run();
     }
 
     /** Runs {@code listener} when the process exits and its host resets its connections. */

@@ -17,6 +17,7 @@ public final class SimulatedDisk {
     private final SimulatedLogStore log;
     private final SimulatedDocumentStore store;
     private long maxLatencyNanos = HEALTHY_MAX_LATENCY_NANOS;
+    private long addedLatencyNanos;
     private long storeBytesPerSecond;
     private long storeIdleNanos;
     private boolean isFull;
@@ -49,6 +50,11 @@ public final class SimulatedDisk {
     /** Makes each operation take up to {@code nanos}; 0 restores the healthy latency. */
     public void setMaxLatency(long nanos) {
         maxLatencyNanos = Math.max(nanos, HEALTHY_MAX_LATENCY_NANOS);
+    }
+
+    /** Makes every operation take {@code nanos} longer. */
+    public void setAddedLatency(long nanos) {
+        addedLatencyNanos = nanos;
     }
 
     /** Limits the rate at which the document store writes documents; 0 removes the limit. */
@@ -95,7 +101,8 @@ public final class SimulatedDisk {
     }
 
     long drawLatency() {
-        return random.nextLong(MIN_LATENCY_NANOS, random.drawChance(0.25) ? maxLatencyNanos : maxLatencyNanos / 8);
+        return addedLatencyNanos
+                + random.nextLong(MIN_LATENCY_NANOS, random.drawChance(0.25) ? maxLatencyNanos : maxLatencyNanos / 8);
     }
 
     void completeLogSync(Runnable completion) {

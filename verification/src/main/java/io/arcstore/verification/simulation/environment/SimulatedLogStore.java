@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
@@ -29,7 +30,11 @@ public final class SimulatedLogStore implements LogStore {
     public void replay(ReplayListener listener) {
         for (int index = 0; index < records.size(); index++) {
             writtenBytes += records.get(index).length;
-            listener.onRecord(index, records.get(index));
+            if (Arrays.equals(records.get(index), DiskImage.LOST_RECORD)) {
+                listener.onRecordsLost("record " + index + " is damaged");
+            } else {
+                listener.onRecord(index, records.get(index));
+            }
         }
     }
 

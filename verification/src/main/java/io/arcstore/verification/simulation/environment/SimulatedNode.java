@@ -15,7 +15,9 @@ public final class SimulatedNode {
     private final RandomSource random;
     private final Function<NodePorts, Node> endpointFactory;
     private DiskImage image = DiskImage.EMPTY;
+    private SimulatedRestartMemory restartMemory = new SimulatedRestartMemory();
     private @Nullable NodeProcess process;
+    private int diskNumber;
     private boolean isPoweredOn = true;
     private boolean isDiskFull;
     private Consumer<NodeProcess> startListener = _ -> {};
@@ -53,10 +55,10 @@ public final class SimulatedNode {
         if (process == null) {
             recordEvent("start");
             isPoweredOn = true;
-            process = new NodeProcess(id, image, network, random, endpointFactory);
+            process = new NodeProcess(id, image, restartMemory, network, random, endpointFactory);
             process.getDisk().setFull(isDiskFull);
             network.environment.coverage().add("starts_on_full_disks", isDiskFull ? 1 : 0);
-            process.getLoop().execute(process.getEndpoint()::start);
+            process.getLoop().execute(process::startEndpoint);
             startListener.accept(process);
         }
     }
@@ -73,6 +75,7 @@ public final class SimulatedNode {
     /** Like {@link #kill}, but the host is silent until the next start. */
     public void cutPower() {
         isPoweredOn = false;
+        restartMemory = new SimulatedRestartMemory();
         if (process != null) {
             stopProcess(process, "power loss");
         }
@@ -102,6 +105,12 @@ public final class SimulatedNode {
         kill();
         recordEvent("replace disk, log records: " + newImage.logRecords.size());
         image = newImage;
+        diskNumber++;
+    }
+
+    /** Returns how often the data directory was replaced. */
+    public int getDiskNumber() {
+        return diskNumber;
     }
 
     /** Returns whether the data directory has latent or marked damage in {@code interval}, or would have after a crash. */

@@ -8,6 +8,7 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -33,6 +34,16 @@ record CodeChange(String className, String calleeName, BiConsumer<CodeBuilder, I
                 calleeName,
                 (code, call) -> code.invoke(
                         call.opcode(), call.owner().asSymbol(), newCalleeName, call.typeSymbol(), call.isInterface()));
+    }
+
+    /** Replaces the calls of an instance method, whose only argument is a {@link Runnable}, by running that argument. */
+    static CodeChange runCallbackAtOnce(String className, String calleeName) {
+        return new CodeChange(
+                className,
+                calleeName,
+                (code, _) -> code.invokeinterface(
+                                Runnable.class.describeConstable().orElseThrow(), "run", ConstantDescs.MTD_void)
+                        .pop());
     }
 
     byte[] applyTo(byte[] classBytes) {

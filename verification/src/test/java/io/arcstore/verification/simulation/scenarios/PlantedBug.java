@@ -2,6 +2,7 @@ package io.arcstore.verification.simulation.scenarios;
 
 import static io.arcstore.verification.simulation.scenarios.CodeChange.redirectCalls;
 import static io.arcstore.verification.simulation.scenarios.CodeChange.replaceCalls;
+import static io.arcstore.verification.simulation.scenarios.CodeChange.runCallbackAtOnce;
 
 import java.lang.constant.ConstantDescs;
 import java.util.List;
@@ -35,7 +36,11 @@ enum PlantedBug implements Runnable {
     IGNORE_UNWRITTEN_CHANGES,
     SKIP_SINGLE_PIECE_PROBE,
     DELETE_BY_STALE_TOPOLOGY,
-    RESET_LOG_BY_STORED_TERM;
+    FORGET_TERM_OF_EMPTY_REPLICA,
+    TRUST_OLD_DISK,
+    TRUST_UNSYNCED_TERM,
+    IGNORE_LOST_ENTRIES,
+    DESTROY_BEFORE_FLUSH;
 
     List<CodeChange> getChanges() {
         return switch (this) {
@@ -43,14 +48,11 @@ enum PlantedBug implements Runnable {
                 List.of(redirectCalls("raft.Follower", "getDurableIndex", "getSubmittedIndex"));
             case ACKNOWLEDGE_OVERWRITTEN_ENTRY -> List.of(replaceCalls("raft.Follower", "onTruncate", 0));
             case VOTE_FROM_OLD_DISK -> List.of(replaceCalls("raft.Replica", "nextLong", 1L));
-            case FORGET_RECOVERY_TERM -> List.of(replaceCalls("raft.RaftLog", "currentTerm", 0L));
-            case RECOVER_WITHOUT_CONTROLLER ->
-                List.of(new CodeChange(
-                        "raft.Election",
-                        "confirmInvolvedNodes",
-                        (code, _) -> code.invokeinterface(
-                                        Runnable.class.describeConstable().orElseThrow(), "run", ConstantDescs.MTD_void)
-                                .pop()));
+            case FORGET_RECOVERY_TERM ->
+                List.of(
+                        replaceCalls("raft.RaftLog", "currentTerm", 0L),
+                        replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
+            case RECOVER_WITHOUT_CONTROLLER -> List.of(runCallbackAtOnce("raft.Election", "confirmInvolvedNodes"));
             case SKIP_READ_PROBE -> List.of(replaceCalls("node.read.ReadConfirmer", "isQuorum", 1));
             case IGNORE_WITNESS_TERM -> List.of(replaceCalls("node.read.ReadConfirmer", "term", 0L));
             case IGNORE_PROBED_TERM -> List.of(replaceCalls("routing.WitnessCall", "term", 0L));
@@ -75,8 +77,13 @@ enum PlantedBug implements Runnable {
             case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
             case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotHeader", "loadSeals", 0));
             case SKIP_SINGLE_PIECE_PROBE -> List.of(replaceCalls("node.crossarc.PieceReader", "holdNanos", 1L));
-            case DELETE_BY_STALE_TOPOLOGY -> List.of(replaceCalls("node.replica.ReplicaSet", "epoch", 0L));
-            case RESET_LOG_BY_STORED_TERM -> List.of(replaceCalls("raft.RaftLog", "isTermOnly", 0));
+            case DELETE_BY_STALE_TOPOLOGY -> List.of(replaceCalls("node.lifecycle.DurableReplica", "epoch", 0L));
+            case DESTROY_BEFORE_FLUSH -> List.of(runCallbackAtOnce("node.lifecycle.ReplicaLifecycle", "flushStore"));
+            case FORGET_TERM_OF_EMPTY_REPLICA -> List.of(replaceCalls("raft.RaftLog", "observeTerm", 0));
+            case TRUST_OLD_DISK -> List.of(replaceCalls("node.wal.SharedLog", "sequence", 0L));
+            case TRUST_UNSYNCED_TERM ->
+                List.of(redirectCalls("node.lifecycle.DurableReplica", "appendRequired", "append"));
+            case IGNORE_LOST_ENTRIES -> List.of(replaceCalls("raft.Election", "mayHaveLostCommit", 0));
             case LOSE_SEALS_IN_SPLIT -> List.of(replaceCalls("node.replica.ReplicaSet", "loadSeals", 0));
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
                 List.of(replaceCalls("node.state.WriteResolver", "findLastAffecting", 0L));
@@ -89,10 +96,14 @@ enum PlantedBug implements Runnable {
     /** Returns a regular expression for a part of the failure, so that an unrelated failure does not count. */
     String getSymptom() {
         return switch (this) {
-            case ACKNOWLEDGE_BEFORE_SYNC -> "was committed with term|but was: null";
+            case ACKNOWLEDGE_BEFORE_SYNC -> "was committed with term|but was: null|has lost the acknowledged entry";
             case ACKNOWLEDGE_OVERWRITTEN_ENTRY -> "AppendAccepted";
             case VOTE_FROM_OLD_DISK, RECOVER_WITHOUT_CONTROLLER -> "was committed with term|expected: UNAVAILABLE";
-            case FORGET_RECOVERY_TERM -> "was committed with term|round|no result from arc 1|no progress";
+            case TRUST_OLD_DISK -> "was committed with term|expected: UNAVAILABLE";
+            case TRUST_UNSYNCED_TERM -> "the incarnation id";
+            case IGNORE_LOST_ENTRIES -> "expected: UNAVAILABLE";
+            case FORGET_RECOVERY_TERM, FORGET_TERM_OF_EMPTY_REPLICA ->
+                "has lost the term|was committed with term|round|no result from arc 1|no progress";
             case SKIP_READ_PROBE,
                     IGNORE_WITNESS_TERM,
                     IGNORE_WITNESS_LOG,
@@ -107,8 +118,8 @@ enum PlantedBug implements Runnable {
             case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
             case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
             case RESUME_AROUND_PEER -> "P5";
-            case DELETE_BY_STALE_TOPOLOGY -> "the deleted replicas";
-            case RESET_LOG_BY_STORED_TERM -> "the error of the piece";
+            case DELETE_BY_STALE_TOPOLOGY -> "the deleted replicas|has lost the acknowledged entry";
+            case DESTROY_BEFORE_FLUSH -> "the error of the piece|has lost the acknowledged entry";
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT, LOSE_SEALS_IN_SPLIT -> "the last order";
             case RESOLVE_BEFORE_UNAPPLIED_WRITE -> "expected: NOT_FOUND";
             case APPLY_RETRY_TWICE -> "the version of the retry";
@@ -166,9 +177,21 @@ enum PlantedBug implements Runnable {
                 runScript(new SealTest(), SealTest::coordinatorThatMissedTheSplitOfASealedPieceSeesALaterPut);
             case DELETE_BY_STALE_TOPOLOGY ->
                 runScript(new RegressionTest(), RegressionTest::delayedEpochDoesNotDeleteAReplicaThatHasMovedBack);
-            case RESET_LOG_BY_STORED_TERM ->
+            case DESTROY_BEFORE_FLUSH ->
                 runScript(
                         new RegressionTest(), RegressionTest::voteOfAnEmptyReplicaDoesNotLoseThePiecesOfItsPredecessor);
+            case FORGET_TERM_OF_EMPTY_REPLICA ->
+                runScript(
+                        new EmptyReplicaTermTest(), EmptyReplicaTermTest::emptyReplicaKeepsItsStoredTermAcrossARestart);
+            case TRUST_OLD_DISK ->
+                runScript(
+                        new ProcessRestartTest(),
+                        ProcessRestartTest::oldDiskOnTheSameBootFormsNoMajorityWithALaggingReplica);
+            case TRUST_UNSYNCED_TERM ->
+                runScript(
+                        new ProcessRestartTest(), ProcessRestartTest::processThatLostTheTermOfItsVoteIsANewIncarnation);
+            case IGNORE_LOST_ENTRIES ->
+                runScript(new LogLossTest(), test -> test.lossOnAMajorityStopsOnlyItsArcUntilItIsAccepted(false));
             case SKIP_SINGLE_PIECE_PROBE ->
                 runScript(new SplitTest(), SplitTest::cursorPageFromOnePieceIsNotServedByItsDeposedLeader);
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->

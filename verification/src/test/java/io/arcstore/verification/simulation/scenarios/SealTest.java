@@ -82,6 +82,10 @@ class SealTest extends Scenario {
     @Test
     void coordinatorThatMissedTheSplitOfASealedPieceSeesALaterPut() {
         createSealedPieces();
+        cluster.waitUntil("the coordinator skips a sealed piece", () -> {
+            readAndWait();
+            return getCounter("n1", "sealed_scans_skipped") > 0;
+        });
         OWNERS.forEach(nodeId -> holdMessagesTo(nodeId, PeerMessage.TopologyUpdate.class));
         splitBefore(ORDERS + "/33");
 

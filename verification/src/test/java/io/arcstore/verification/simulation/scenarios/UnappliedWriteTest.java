@@ -44,7 +44,7 @@ class UnappliedWriteTest extends Scenario {
         leaderClient.awaitJson(PROFILE);
         cluster.runFor(SECOND);
 
-        enableUntilHealed(isSlow -> getDisk("n1").setMaxLatency(isSlow ? 400 * MILLISECOND : 0));
+        enableUntilHealed(isSlow -> getDisk("n1").setAddedLatency(isSlow ? 400 * MILLISECOND : 0));
         Reply<Long> batch = client.write(coordinates.stream()
                 .map(coordinate -> Mutation.patch(coordinate, NEW_VALUE))
                 .toList());

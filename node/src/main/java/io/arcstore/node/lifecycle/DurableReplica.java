@@ -1,0 +1,108 @@
+package io.arcstore.node.lifecycle;
+
+import io.arcstore.node.wal.ReplicaId;
+import io.arcstore.node.wal.SharedLog;
+import io.arcstore.node.wal.WalRecord.EntriesAppended;
+import io.arcstore.node.wal.WalRecord.HardStateChanged;
+import io.arcstore.node.wal.WalRecord.ReplicaDescriptor;
+import io.arcstore.node.wal.WalRecord.ReplicaSummary;
+import io.arcstore.node.wal.WalRecord.SnapshotInstalled;
+import io.arcstore.node.wal.WalRecord.SplitOrigin;
+import io.arcstore.raft.LogPosition;
+import io.arcstore.raft.LogSlice;
+import io.arcstore.raft.Membership;
+import io.arcstore.raft.RaftLog;
+import org.jspecify.annotations.Nullable;
+
+/** The identity, the hard state and the entries of one replica. All of its records reach the shared log through here. */
+public final class DurableReplica {
+    private static final int MAX_SLICE_BYTES = 4 << 20;
+
+    private final ReplicaDescriptor descriptor;
+    private final long incarnationId;
+    private final RaftLog log;
+    private final SharedLog sharedLog;
+
+    /** An earlier process may have applied the entries up to this index. */
+    final long recoveredCommitIndex;
+
+    ReplicaState state;
+
+    DurableReplica(
+            ReplicaDescriptor descriptor, long incarnationId, RaftLog log, ReplicaState state, SharedLog sharedLog) {
+        this.descriptor = descriptor;
+        this.incarnationId = incarnationId;
+        this.log = log;
+        this.state = state;
+        this.sharedLog = sharedLog;
+        this.recoveredCommitIndex = log.getCommitIndex();
+    }
+
+    public ReplicaId getId() {
+        return descriptor.id();
+    }
+
+    /** Returns the oldest placement epoch whose topology may destroy this replica. */
+    public long getMinEpoch() {
+        Membership membership = log.getMembership();
+        return Math.max(descriptor.epoch(), membership == null ? 0 : membership.epoch());
+    }
+
+    public long getIncarnationId() {
+        return incarnationId;
+    }
+
+    public RaftLog getLog() {
+        return log;
+    }
+
+    public void appendEntries(LogSlice slice, Runnable onDurable) {
+        sharedLog.append(new EntriesAppended(getId(), slice));
+        sharedLog.runWhenDurable(onDurable);
+    }
+
+    public void recordHardState() {
+        // A late input can raise the term of a destroyed replica, whose records must not follow those of its successor.
+        if (state == ReplicaState.OPEN) {
+            sharedLog.appendRequired(getHardState());
+        }
+    }
+
+    /** Records that the log was replaced by a snapshot that is durable in the document store. */
+    public void recordSnapshot() {
+        sharedLog.appendRequired(new SnapshotInstalled(getId(), log.getEnd()));
+    }
+
+    public boolean hasLostEntries() {
+        return log.getLostEnd().isAfter(LogPosition.NONE);
+    }
+
+    /** Records that this incarnation has applied its admission, which follows every committed entry that it had lost. */
+    public void clearLostEntries() {
+        log.setLostEnd(LogPosition.NONE);
+        sharedLog.append(getHardState());
+    }
+
+    @Nullable
+    SplitOrigin findOrigin() {
+        return descriptor.origin();
+    }
+
+    ReplicaSummary createSummary() {
+        return new ReplicaSummary(descriptor, getHardState(), log.getEnd());
+    }
+
+    /** Logs the entries after {@code appliedIndex} again. Even an empty slice shows a recovery how far the store must reach. */
+    void appendEntriesAfter(long appliedIndex) {
+        long previousIndex = appliedIndex;
+        do {
+            LogSlice slice = log.getSlice(previousIndex, MAX_SLICE_BYTES);
+            sharedLog.append(new EntriesAppended(getId(), slice));
+            previousIndex += slice.entries().size();
+        } while (previousIndex < log.getLastIndex());
+    }
+
+    private HardStateChanged getHardState() {
+        return new HardStateChanged(getId(), incarnationId, log.getCurrentTerm(), log.getLostEnd());
+    }
+}

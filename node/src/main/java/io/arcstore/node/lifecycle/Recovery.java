@@ -1,0 +1,164 @@
+package io.arcstore.node.lifecycle;
+
+import io.arcstore.node.wal.ReplicaId;
+import io.arcstore.node.wal.SharedLog;
+import io.arcstore.node.wal.WalCodec;
+import io.arcstore.node.wal.WalRecord;
+import io.arcstore.node.wal.WalRecord.AppendEnded;
+import io.arcstore.node.wal.WalRecord.EntriesAppended;
+import io.arcstore.node.wal.WalRecord.HardStateChanged;
+import io.arcstore.node.wal.WalRecord.ReplicaCreated;
+import io.arcstore.node.wal.WalRecord.ReplicaDescriptor;
+import io.arcstore.node.wal.WalRecord.ReplicaDestroyed;
+import io.arcstore.node.wal.WalRecord.ReplicaSummary;
+import io.arcstore.node.wal.WalRecord.ReplicasListed;
+import io.arcstore.node.wal.WalRecord.SnapshotInstalled;
+import io.arcstore.node.wal.WalRecord.SplitOrigin;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogPosition;
+import io.arcstore.raft.LogSlice;
+import io.arcstore.raft.RaftLog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+
+/**
+ * Computes the replicas of a node from the applied positions in its document store and the records of its log. It writes nothing.
+ *
+ * <p>A crash leaves any pair of durable prefixes of the two, so the store may be behind the log or ahead of it. A gap in the entries
+ * of a replica is harmless if the store covers it. Any other gap is a loss, which the replica reports in elections.
+ */
+final class Recovery implements SharedLog.ReplayListener {
+    /** {@code incarnationId} is {@link ReplicaHistory#NO_INCARNATION} unless the replica has all that its last incarnation logged. */
+    record RecoveredReplica(ReplicaDescriptor descriptor, ReplicaState state, RaftLog log, long incarnationId) {}
+
+    private final Map<Long, LogPosition> storedPositions;
+    private final LongFunction<LogSlice> sliceReader;
+    private final long retainedBytesPerArc;
+    private final Map<Long, ReplicaHistory> histories = new TreeMap<>();
+    private final Version2Splits version2Splits = new Version2Splits();
+    private long loadableBytes;
+    private boolean hasLostRecords;
+
+    private Recovery(Map<Long, LogPosition> storedPositions, LongFunction<LogSlice> sliceReader, long maxEntryBytes) {
+        this.storedPositions = storedPositions;
+        this.sliceReader = sliceReader;
+        this.retainedBytesPerArc = maxEntryBytes / Math.max(1, storedPositions.size());
+        this.loadableBytes = maxEntryBytes;
+    }
+
+    /**
+     * Returns the replicas by arc id.
+     *
+     * @param storedPositions the applied entry of each state machine in the document store, by arc id
+     * @param maxEntryBytes the limit of the applied entries in memory, and of the unapplied ones. The rest of those stay on disk.
+     */
+    static Map<Long, RecoveredReplica> recoverReplicas(
+            Map<Long, LogPosition> storedPositions, SharedLog log, long maxEntryBytes) {
+        Recovery recovery = new Recovery(storedPositions, log::readSlice, maxEntryBytes);
+        log.replay(recovery);
+        return recovery.resolveReplicas();
+    }
+
+    @Override
+    public void onRecord(long address, WalRecord record) {
+        switch (record) {
+            case ReplicaCreated(ReplicaSummary summary) ->
+                startHistory(summary.descriptor()).replaySummary(summary);
+            case HardStateChanged hardState -> getHistory(hardState.id()).replayHardState(hardState);
+            case EntriesAppended(ReplicaId id, LogSlice slice) -> replayEntries(getHistory(id), slice, address);
+            case SnapshotInstalled(ReplicaId id, LogPosition(long term, long index)) ->
+                getHistory(id).replaySlice(new LogSlice(index, term, List.of(), index, term));
+            case ReplicaDestroyed(ReplicaId id) -> histories.remove(id.arcId());
+            case ReplicasListed listed ->
+                listed.replicas()
+                        .forEach(
+                                summary -> getHistory(summary.descriptor().id()).replaySummary(summary));
+            case AppendEnded _ -> {}
+        }
+    }
+
+    @Override
+    public void onRecordsLost() {
+        hasLostRecords = true;
+        histories.values().forEach(ReplicaHistory::markUnverified);
+    }
+
+    private void replayEntries(ReplicaHistory history, LogSlice slice, long address) {
+        version2Splits.observeSlice(history, slice);
+        if (!history.replaySlice(slice)) {
+            return;
+        }
+        history.log.compactReplayed(history.getStartIndex(), history.storedPosition == null ? 0 : retainedBytesPerArc);
+        if (slice.getEnd().index() > history.getStartIndex()) {
+            loadableBytes -=
+                    slice.entries().stream().mapToLong(Entry::getByteCount).sum();
+            if (loadableBytes < 0) {
+                history.log.unloadCommands(slice, address, sliceReader);
+            }
+        }
+    }
+
+    private ReplicaHistory startHistory(ReplicaDescriptor descriptor) {
+        ReplicaHistory history = new ReplicaHistory(
+                descriptor, storedPositions.get(descriptor.id().arcId()));
+        histories.put(descriptor.id().arcId(), history);
+        return history;
+    }
+
+    /** Starts a history if the creation of {@code id} was truncated or lost. A later summary repeats it. */
+    private ReplicaHistory getHistory(ReplicaId id) {
+        ReplicaHistory history = histories.get(id.arcId());
+        if (history == null || !history.descriptor.id().equals(id)) {
+            history = startHistory(new ReplicaDescriptor(id, 0, null));
+            if (hasLostRecords) {
+                history.markUnverified();
+            }
+        }
+        return history;
+    }
+
+    private Map<Long, RecoveredReplica> resolveReplicas() {
+        for (long arcId : storedPositions.keySet()) {
+            if (!histories.containsKey(arcId)) {
+                getHistory(new ReplicaId(arcId, WalCodec.VERSION_2_GENERATION));
+            }
+        }
+        // A child has a higher arc id than its parent, so the parent is resolved first.
+        Map<Long, RecoveredReplica> replicas = new LinkedHashMap<>();
+        histories.forEach((arcId, history) -> replicas.put(arcId, resolveReplica(history, replicas)));
+        return replicas;
+    }
+
+    private RecoveredReplica resolveReplica(ReplicaHistory history, Map<Long, RecoveredReplica> resolved) {
+        LogPosition start = history.findStartPosition();
+        boolean isStored = history.storedPosition != null;
+        if (start == null
+                || !(isStored || commitSplit(Objects.requireNonNull(history.descriptor.origin()), resolved))) {
+            return new RecoveredReplica(
+                    history.descriptor, ReplicaState.EMPTY, history.createEmptyLog(), ReplicaHistory.NO_INCARNATION);
+        }
+        history.alignLog(start);
+        return new RecoveredReplica(
+                history.descriptor,
+                isStored ? ReplicaState.STORED : ReplicaState.AWAITING_SPLIT,
+                history.log,
+                history.getIntactIncarnationId());
+    }
+
+    /** Returns whether the parent holds the unapplied entry of {@code origin}, and if so marks that entry as committed. */
+    private boolean commitSplit(SplitOrigin origin, Map<Long, RecoveredReplica> resolved) {
+        RecoveredReplica parent = resolved.get(origin.parentArcId());
+        LogPosition split = origin.position();
+        if (parent == null
+                || parent.log().getTerm(split.index()) != split.term()
+                || Objects.requireNonNull(histories.get(origin.parentArcId())).getStartIndex() >= split.index()) {
+            return false;
+        }
+        parent.log().alignToState(split.index(), split.term());
+        return true;
+    }
+}

@@ -1,0 +1,105 @@
+package io.arcstore.node.lifecycle;
+
+import io.arcstore.node.wal.WalRecord.HardStateChanged;
+import io.arcstore.node.wal.WalRecord.ReplicaDescriptor;
+import io.arcstore.node.wal.WalRecord.ReplicaSummary;
+import io.arcstore.node.wal.WalRecord.SplitOrigin;
+import io.arcstore.raft.LogPosition;
+import io.arcstore.raft.LogSlice;
+import io.arcstore.raft.RaftLog;
+import org.jspecify.annotations.Nullable;
+
+/** What the records replayed so far say about one generation of a replica. */
+final class ReplicaHistory {
+    static final long NO_INCARNATION = 0;
+
+    final RaftLog log = new RaftLog();
+
+    /** The applied entry of the state machine in the document store, if there is one. */
+    final @Nullable LogPosition storedPosition;
+
+    ReplicaDescriptor descriptor;
+
+    private long incarnationId = NO_INCARNATION;
+
+    /** The loss that an earlier recovery found. */
+    private LogPosition recordedLostEnd = LogPosition.NONE;
+
+    /** The end that the log is known to have had, by records that follow a gap. */
+    private LogPosition expectedEnd = LogPosition.NONE;
+
+    private LogPosition listedEnd = LogPosition.NONE;
+
+    /** Whether records of the shared log were lost, and no summary of this replica has followed. */
+    private boolean isUnverified;
+
+    ReplicaHistory(ReplicaDescriptor descriptor, @Nullable LogPosition storedPosition) {
+        this.descriptor = descriptor;
+        this.storedPosition = storedPosition;
+    }
+
+    /** Returns the entry from which a state machine will continue, or null if the replica can get one only by a snapshot. */
+    @Nullable
+    LogPosition findStartPosition() {
+        SplitOrigin origin = descriptor.origin();
+        return storedPosition != null || origin == null ? storedPosition : origin.position();
+    }
+
+    /** Returns the index up to which the replica needs no entries. */
+    long getStartIndex() {
+        LogPosition start = findStartPosition();
+        return start == null ? Long.MAX_VALUE : start.index();
+    }
+
+    /** Returns false if {@code slice} follows a gap, so that its entries cannot be used. */
+    boolean replaySlice(LogSlice slice) {
+        boolean isConnected = log.replay(slice, getStartIndex());
+        if (!isConnected) {
+            expectedEnd = LogPosition.max(expectedEnd, slice.getEnd());
+        }
+        return isConnected;
+    }
+
+    void replayHardState(HardStateChanged hardState) {
+        incarnationId = hardState.incarnationId();
+        recordedLostEnd = hardState.lostEnd();
+        log.observeTerm(hardState.term());
+    }
+
+    void replaySummary(ReplicaSummary summary) {
+        descriptor = summary.descriptor();
+        replayHardState(summary.hardState());
+        listedEnd = summary.logEnd();
+        if (isUnverified) {
+            expectedEnd = LogPosition.max(expectedEnd, listedEnd);
+            isUnverified = false;
+        }
+    }
+
+    /** Makes the log continue from {@code start}. Entries that do not connect to it are lost. */
+    void alignLog(LogPosition start) {
+        expectedEnd = LogPosition.max(expectedEnd, log.getEnd());
+        log.alignToState(start.index(), start.term());
+        LogPosition knownEnd = computeKnownEnd();
+        log.setLostEnd(knownEnd.isAfter(log.getEnd()) ? knownEnd : LogPosition.NONE);
+    }
+
+    /** Returns the log of a replica that continues without a state machine, and so without its entries. */
+    RaftLog createEmptyLog() {
+        log.setLostEnd(LogPosition.max(computeKnownEnd(), listedEnd));
+        return log.createEmptySuccessor();
+    }
+
+    void markUnverified() {
+        isUnverified = true;
+    }
+
+    /** Returns the logged incarnation id, unless that incarnation has lost something. */
+    long getIntactIncarnationId() {
+        return isUnverified || expectedEnd.isAfter(log.getEnd()) ? NO_INCARNATION : incarnationId;
+    }
+
+    private LogPosition computeKnownEnd() {
+        return isUnverified ? LogPosition.UNBOUNDED : LogPosition.max(expectedEnd, recordedLostEnd);
+    }
+}

@@ -1,0 +1,247 @@
+package io.arcstore.node.lifecycle;
+
+import io.arcstore.node.wal.Checkpointer;
+import io.arcstore.node.wal.ReplicaId;
+import io.arcstore.node.wal.SharedLog;
+import io.arcstore.node.wal.WalCodec;
+import io.arcstore.node.wal.WalRecord;
+import io.arcstore.node.wal.WalRecord.ReplicaDescriptor;
+import io.arcstore.node.wal.WalRecord.ReplicaDestroyed;
+import io.arcstore.node.wal.WalRecord.ReplicasListed;
+import io.arcstore.node.wal.WalRecord.SplitOrigin;
+import io.arcstore.raft.LogPosition;
+import io.arcstore.raft.RaftLog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes every transition of the {@link ReplicaState} of the replicas of a node, and logs what {@link Recovery} needs to know of it.
+ *
+ * <ul>
+ *   <li>A creation is logged before any other record of the replica. That of a child names its split, so it needs no flush.
+ *   <li>A destruction is logged only once the store has flushed it, and with it the splits of the replica and the topology that
+ *       removed it. Until then the arc cannot return.
+ *   <li>An incarnation id outlives its process only with all that the incarnation has acknowledged.
+ * </ul>
+ */
+public final class ReplicaLifecycle implements Checkpointer.Source {
+    /** The applied index of a replica without a state machine. */
+    public static final long NO_STATE = -1;
+
+    /** Damage to records that are older than this affects only their own replicas. */
+    private static final long LISTING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The rest of the node. */
+    public interface Host {
+        /** Returns the applied index of an open replica, or {@link #NO_STATE}. */
+        long getAppliedIndex(long arcId);
+
+        long getEpoch();
+
+        long createIncarnationId();
+
+        /** Makes all changes to the document store durable. */
+        void flushStore(Runnable onDurable);
+    }
+
+    private final SharedLog log;
+    private final Host host;
+    private final long maxEntryBytes;
+    private final Map<Long, DurableReplica> replicas = new LinkedHashMap<>();
+    private long lastGeneration = WalCodec.VERSION_2_GENERATION;
+    private boolean isFlushing;
+    private long entryCountAtListing;
+    private long lastListingNanos;
+
+    /** {@code maxEntryBytes} limits the recovered entries in memory. */
+    public ReplicaLifecycle(SharedLog log, Host host, long maxEntryBytes) {
+        this.log = log;
+        this.host = host;
+        this.maxEntryBytes = maxEntryBytes;
+    }
+
+    /**
+     * Replays the log, and returns whether it is known to be current. The caller then opens the replica of each stored state machine.
+     *
+     * @param storedPositions the applied entry of each state machine in the document store, by arc id
+     * @param clusterId that of the stored topology, if there is one
+     */
+    public boolean recoverReplicas(Map<Long, LogPosition> storedPositions, @Nullable String clusterId) {
+        Map<Long, Recovery.RecoveredReplica> recoveredReplicas =
+                Recovery.recoverReplicas(storedPositions, log, maxEntryBytes);
+        boolean isLogCurrent = clusterId != null && log.attachRestartMemory(clusterId);
+        recoveredReplicas.forEach((arcId, recovered) -> {
+            long incarnationId = isLogCurrent && recovered.incarnationId() != ReplicaHistory.NO_INCARNATION
+                    ? recovered.incarnationId()
+                    : host.createIncarnationId();
+            replicas.put(
+                    arcId,
+                    new DurableReplica(recovered.descriptor(), incarnationId, recovered.log(), recovered.state(), log));
+            lastGeneration =
+                    Math.max(lastGeneration, recovered.descriptor().id().generation());
+        });
+        appendListing();
+        log.flush();
+        return isLogCurrent;
+    }
+
+    /** Opens the replica of a state machine that is durable in the store: a recovered one, or one of a new cluster. */
+    public DurableReplica openStored(long arcId) {
+        DurableReplica recovered = replicas.get(arcId);
+        return recovered != null && recovered.state == ReplicaState.STORED
+                ? openReplica(recovered)
+                : createReplica(arcId, null, host.createIncarnationId(), new RaftLog());
+    }
+
+    /** Opens a replica that waits for a snapshot. Returns null while the arc awaits its split or the end of its destruction. */
+    public @Nullable DurableReplica openEmpty(long arcId) {
+        DurableReplica existing = replicas.get(arcId);
+        if (existing == null) {
+            return createReplica(arcId, null, host.createIncarnationId(), new RaftLog());
+        }
+        return existing.state == ReplicaState.EMPTY ? openReplica(existing) : null;
+    }
+
+    /** Opens the replica of an arc that the split at {@code origin} has created. It replaces an empty replica of that arc. */
+    public DurableReplica openChild(long arcId, SplitOrigin origin) {
+        DurableReplica parent = getReplica(origin.parentArcId());
+        DurableReplica existing = replicas.get(arcId);
+        if (existing != null && existing.state == ReplicaState.AWAITING_SPLIT) {
+            return openReplica(existing);
+        }
+        RaftLog childLog = existing == null ? new RaftLog() : existing.getLog().createEmptySuccessor();
+        if (parent.getLog().getLostEnd().equals(LogPosition.UNBOUNDED)) {
+            // The lost records may include the creation and the entries of this child.
+            childLog.setLostEnd(LogPosition.UNBOUNDED);
+        }
+        // With the parent's incarnation id the child is a voter at once. An earlier child may have used and discarded
+        // that id.
+        boolean isFirstApplication = origin.position().index() > parent.recoveredCommitIndex;
+        return createReplica(
+                arcId, origin, isFirstApplication ? parent.getIncarnationId() : host.createIncarnationId(), childLog);
+    }
+
+    /** Ends a replica whose state the caller has deleted from the store. */
+    public void destroyReplica(long arcId) {
+        getReplica(arcId).state = ReplicaState.DESTROYING;
+    }
+
+    /** Makes the transitions that wait for no input. {@code isUnplaced} says whether the topology has moved a replica away. */
+    public void runMaintenance(long nowNanos, Predicate<DurableReplica> isUnplaced) {
+        for (DurableReplica replica : List.copyOf(replicas.values())) {
+            if (replica.state == ReplicaState.AWAITING_SPLIT && !isSplitPending(replica)) {
+                long arcId = replica.getId().arcId();
+                createReplica(
+                                        arcId,
+                                        null,
+                                        host.createIncarnationId(),
+                                        replica.getLog().createEmptySuccessor())
+                                .state =
+                        ReplicaState.EMPTY;
+            } else if (replica.state == ReplicaState.EMPTY && isUnplaced.test(replica)) {
+                replica.state = ReplicaState.DESTROYING;
+            }
+        }
+        finishDestructions();
+        if (log.getEntryCount() == entryCountAtListing) {
+            lastListingNanos = nowNanos;
+        } else if (Math.abs(nowNanos - lastListingNanos) >= LISTING_INTERVAL_NANOS) {
+            lastListingNanos = nowNanos;
+            appendListing();
+        }
+    }
+
+    @Override
+    public boolean prepareCheckpoint() {
+        long unloadedBytes = 0;
+        for (DurableReplica replica : replicas.values()) {
+            long appliedIndex = getAppliedIndex(replica);
+            unloadedBytes += appliedIndex == NO_STATE ? 0 : replica.getLog().getUnloadedBytes(appliedIndex);
+        }
+        if (unloadedBytes > maxEntryBytes) {
+            return false;
+        }
+        replicas.values().stream()
+                .filter(replica -> getAppliedIndex(replica) != NO_STATE)
+                .forEach(replica -> replica.getLog().loadCommands());
+        return true;
+    }
+
+    @Override
+    public void appendCheckpoint(long maxRetainedBytes) {
+        appendListing();
+        for (DurableReplica replica : replicas.values()) {
+            long appliedIndex = getAppliedIndex(replica);
+            if (appliedIndex != NO_STATE) {
+                boolean isRetained =
+                        replica.getLog().getByteCount(0, appliedIndex) <= maxRetainedBytes / replicas.size();
+                replica.appendEntriesAfter(isRetained ? replica.getLog().getBaseIndex() : appliedIndex);
+            }
+        }
+    }
+
+    private DurableReplica getReplica(long arcId) {
+        return Objects.requireNonNull(replicas.get(arcId), () -> "arc " + arcId + " has no replica");
+    }
+
+    private long getAppliedIndex(DurableReplica replica) {
+        return switch (replica.state) {
+            case STORED, OPEN -> host.getAppliedIndex(replica.getId().arcId());
+            case AWAITING_SPLIT ->
+                Objects.requireNonNull(replica.findOrigin()).position().index();
+            case EMPTY, DESTROYING -> NO_STATE;
+        };
+    }
+
+    /** Returns false once a snapshot or a repair has replaced the state machine that would have applied the split. */
+    private boolean isSplitPending(DurableReplica child) {
+        SplitOrigin origin = Objects.requireNonNull(child.findOrigin());
+        DurableReplica parent = replicas.get(origin.parentArcId());
+        long parentIndex = parent == null ? NO_STATE : getAppliedIndex(parent);
+        return parentIndex != NO_STATE && parentIndex < origin.position().index();
+    }
+
+    private static DurableReplica openReplica(DurableReplica replica) {
+        replica.state = ReplicaState.OPEN;
+        return replica;
+    }
+
+    private DurableReplica createReplica(
+            long arcId, @Nullable SplitOrigin origin, long incarnationId, RaftLog raftLog) {
+        ReplicaDescriptor descriptor =
+                new ReplicaDescriptor(new ReplicaId(arcId, ++lastGeneration), host.getEpoch(), origin);
+        DurableReplica replica = new DurableReplica(descriptor, incarnationId, raftLog, ReplicaState.OPEN, log);
+        replicas.put(arcId, replica);
+        log.append(new WalRecord.ReplicaCreated(replica.createSummary()));
+        return replica;
+    }
+
+    private void finishDestructions() {
+        List<DurableReplica> destroying = replicas.values().stream()
+                .filter(replica -> replica.state == ReplicaState.DESTROYING)
+                .toList();
+        if (isFlushing || destroying.isEmpty()) {
+            return;
+        }
+        isFlushing = true;
+        host.flushStore(() -> {
+            isFlushing = false;
+            for (DurableReplica replica : destroying) {
+                if (replicas.remove(replica.getId().arcId(), replica)) {
+                    log.append(new ReplicaDestroyed(replica.getId()));
+                }
+            }
+        });
+    }
+
+    private void appendListing() {
+        entryCountAtListing = log.getEntryCount();
+        log.append(new ReplicasListed(
+                replicas.values().stream().map(DurableReplica::createSummary).toList()));
+    }
+}

@@ -1,0 +1,220 @@
+package io.arcstore.node.wal;
+
+import io.arcstore.node.port.LogStore;
+import io.arcstore.node.port.RestartMemory;
+import io.arcstore.node.wal.WalRecord.AppendEnded;
+import io.arcstore.node.wal.WalRecord.EntriesAppended;
+import io.arcstore.protocol.DiskSpace;
+import io.arcstore.raft.LogSlice;
+import io.netty.buffer.ByteBuf;
+import java.nio.LongBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Multiplexes the records of all replicas onto one {@link LogStore}, with one append per iteration of the event loop.
+ *
+ * <p>Appends are numbered, and {@link RestartMemory} holds the highest number on which a sent message may depend. A later process
+ * whose log reaches that number has a current disk. Each process draws a nonce, so that a copy of the disk which has run
+ * elsewhere cannot reach the number with other records.
+ */
+public final class SharedLog {
+    /** An append that takes longer than this marks the disk as stalled, which moves the leaderships away. */
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final LogStore logStore;
+    private final RestartMemory restartMemory;
+    private final long nonce;
+    private final LongSupplier nanoClock;
+    private final Runnable flushRequester;
+    private final long maxUnsyncedBytes;
+    private final Deque<Long> appendStartNanos = new ArrayDeque<>();
+    private final List<String> damageDescriptions = new ArrayList<>();
+    private List<ByteBuf> records = new ArrayList<>();
+    private List<Runnable> callbacks = new ArrayList<>();
+    private long appendedBytes;
+    private long syncedBytes;
+    private long entryCount;
+    private long openSequence = 1;
+    private long durableSequence;
+    private long requiredSequence = openSequence;
+    private boolean isRestartMemoryAttached;
+    private @Nullable AppendEnded lastReplayedAppend;
+    private long lastReadAddress = -1;
+    private @Nullable LogSlice lastReadSlice;
+
+    /** The only record of data directory version 2. */
+    public record LogRecord(long arcId, LogSlice slice) {}
+
+    /** Receives the content of the log, oldest first. */
+    public interface ReplayListener {
+        /** {@code address} identifies a record with entries for {@link #readSlice}. */
+        void onRecord(long address, WalRecord record);
+
+        /** See {@link LogStore.ReplayListener#onRecordsLost}. */
+        void onRecordsLost();
+    }
+
+    /** {@code flushRequester} must cause a later call of {@link #flush}. */
+    public SharedLog(
+            LogStore logStore,
+            RestartMemory restartMemory,
+            long nonce,
+            LongSupplier nanoClock,
+            Runnable flushRequester,
+            long maxUnsyncedBytes) {
+        this.logStore = logStore;
+        this.restartMemory = restartMemory;
+        this.nonce = nonce;
+        this.nanoClock = nanoClock;
+        this.flushRequester = flushRequester;
+        this.maxUnsyncedBytes = maxUnsyncedBytes;
+    }
+
+    public void replay(ReplayListener listener) {
+        logStore.replay(new LogStore.ReplayListener() {
+            @Override
+            public void onRecord(long address, byte[] bytes) {
+                WalRecord record = WalCodec.decode(bytes);
+                if (record instanceof AppendEnded ended) {
+                    lastReplayedAppend = ended;
+                }
+                countEntries(record);
+                listener.onRecord(address, record);
+            }
+
+            @Override
+            public void onRecordsLost(String description) {
+                damageDescriptions.add(description);
+                listener.onRecordsLost();
+            }
+        });
+    }
+
+    /** Returns where the replay has lost records. */
+    public List<String> getDamageDescriptions() {
+        return damageDescriptions;
+    }
+
+    /**
+     * Takes over the restart memory, which must precede any message to the cluster. Returns whether this is the first call, and
+     * the replay has reached every record on which a message of the last process may depend.
+     */
+    public boolean attachRestartMemory(String clusterId) {
+        if (isRestartMemoryAttached) {
+            return false;
+        }
+        RestartMemory.Watermark watermark = restartMemory.takeWatermark(clusterId);
+        isRestartMemoryAttached = true;
+        requireSequence(requiredSequence);
+        return watermark != null
+                && lastReplayedAppend != null
+                && lastReplayedAppend.nonce() == watermark.nonce()
+                && lastReplayedAppend.sequence() >= watermark.sequence();
+    }
+
+    public void append(WalRecord record) {
+        addRecord(record);
+        flushRequester.run();
+    }
+
+    /** Appends a record on which messages may depend before it is durable. A process that restarts without it distrusts its disk. */
+    public void appendRequired(WalRecord record) {
+        append(record);
+        requireSequence(openSequence);
+    }
+
+    public boolean areRequiredRecordsDurable() {
+        return durableSequence >= requiredSequence;
+    }
+
+    public void flush() {
+        if (records.isEmpty() && callbacks.isEmpty()) {
+            return;
+        }
+        long sequence = openSequence++;
+        addRecord(new AppendEnded(nonce, sequence));
+        List<Runnable> submittedCallbacks = callbacks;
+        long submittedBytes = appendedBytes;
+        appendStartNanos.addLast(nanoClock.getAsLong());
+        logStore.append(records, () -> {
+            appendStartNanos.removeFirst();
+            syncedBytes = submittedBytes;
+            durableSequence = sequence;
+            requireSequence(sequence);
+            submittedCallbacks.forEach(Runnable::run);
+        });
+        records = new ArrayList<>();
+        callbacks = new ArrayList<>();
+    }
+
+    /**
+     * Returns whether the records that wait in memory for a sync exceed their limit. A leader then refuses writes and a
+     * follower drops appends. Nothing else bounds them, because the other replicas commit without this node.
+     */
+    public boolean isBackedUp() {
+        return appendedBytes - syncedBytes > maxUnsyncedBytes;
+    }
+
+    public long getMaxUnsyncedBytes() {
+        return maxUnsyncedBytes;
+    }
+
+    public boolean isStalled() {
+        return !appendStartNanos.isEmpty() && nanoClock.getAsLong() - appendStartNanos.getFirst() > STALL_NANOS;
+    }
+
+    public DiskSpace getDiskSpace() {
+        return logStore.getDiskSpace();
+    }
+
+    /** Runs {@code task} once every record appended so far is durable. */
+    public void runWhenDurable(Runnable task) {
+        callbacks.add(task);
+        flushRequester.run();
+    }
+
+    /** Returns how many entries were replayed or appended. */
+    public long getEntryCount() {
+        return entryCount;
+    }
+
+    /** Reads the entries of a replayed record again. */
+    public LogSlice readSlice(long address) {
+        if (lastReadSlice == null || address != lastReadAddress) {
+            lastReadSlice = ((EntriesAppended) WalCodec.decode(logStore.readRecord(address))).slice();
+            lastReadAddress = address;
+        }
+        return lastReadSlice;
+    }
+
+    /** See {@link LogStore#mapTemporaryFile}. */
+    public LongBuffer mapTemporaryFile(int longCount) {
+        return logStore.mapTemporaryFile(longCount);
+    }
+
+    private void addRecord(WalRecord record) {
+        ByteBuf encoded = WalCodec.encode(record);
+        countEntries(record);
+        appendedBytes += encoded.readableBytes();
+        records.add(encoded);
+    }
+
+    private void countEntries(WalRecord record) {
+        if (record instanceof EntriesAppended appended) {
+            entryCount += appended.slice().entries().size();
+        }
+    }
+
+    private void requireSequence(long sequence) {
+        requiredSequence = Math.max(requiredSequence, sequence);
+        if (isRestartMemoryAttached) {
+            restartMemory.writeWatermark(nonce, requiredSequence);
+        }
+    }
+}

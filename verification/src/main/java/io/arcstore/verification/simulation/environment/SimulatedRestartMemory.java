@@ -1,0 +1,21 @@
+package io.arcstore.verification.simulation.environment;
+
+import io.arcstore.node.port.RestartMemory;
+import org.jspecify.annotations.Nullable;
+
+/** The restart memory of one boot of a host. It survives kills and replaced disks. */
+final class SimulatedRestartMemory implements RestartMemory {
+    private @Nullable Watermark watermark;
+
+    @Override
+    public @Nullable Watermark takeWatermark(String clusterId) {
+        Watermark taken = watermark;
+        watermark = null;
+        return taken;
+    }
+
+    @Override
+    public void writeWatermark(long nonce, long sequence) {
+        watermark = new Watermark(nonce, sequence);
+    }
+}

@@ -1,0 +1,92 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.protocol.Request;
+import io.arcstore.raft.RaftMessage;
+import io.arcstore.verification.simulation.environment.DiskImage;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to the shared log that its parity cannot repair. */
+class LogLossTest extends Scenario {
+    @Test
+    void minorityGetsItsLostEntriesBack() {
+        holdMessagesTo("n3", RaftMessage.Append.class);
+        loseWrite(List.of("n1"), false);
+        healCluster();
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lossOnAMajorityStopsOnlyItsArcUntilItIsAccepted(boolean isSecondDiskEmpty) {
+        splitBefore(PROFILE);
+        client.put(BILLING, OLD_VALUE).awaitValue();
+        checker.awaitConvergence();
+        MessageHold appends = holdMessagesTo("n3", RaftMessage.Append.class);
+        // The write stays unacknowledged, so that the history remains linearizable. No owner can know that after its
+        // restart.
+        MessageHold acknowledgements = holdMessagesTo("n1", RaftMessage.AppendAccepted.class);
+        loseWrite(List.of("n1", "n2"), isSecondDiskEmpty);
+        List.of(appends, acknowledgements).forEach(MessageHold::stopCapturing);
+
+        assertThat(client.awaitJson(BILLING)).isEqualTo(OLD_VALUE);
+        assertThat(awaitErrorCode(client.get(PROFILE))).isEqualTo(ErrorCode.UNAVAILABLE);
+        cluster.waitUntil("a checkpoint has deleted the damage", () -> getCounter("n1", "checkpoints") > 0);
+        cluster.runFor(5 * SECOND);
+        restartNodes(OWNERS);
+        assertThat(awaitErrorCode(client.get(PROFILE))).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(cluster.getNode("n3").getProcess().getStatus().replicas())
+                .filteredOn(ReplicaStatus::isBlockedByLogLoss)
+                .hasSize(1);
+
+        OWNERS.forEach(nodeId -> operator.callNode(nodeId, new Request.DeclareNodesLost(List.of(), true)));
+        cluster.awaitHealthy();
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+    }
+
+    @Test
+    void oneWholeLogRepairsAMajorityThatKnowsWhatItLost() {
+        loseWrite(List.of("n1", "n2"), false);
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    /** Writes the profile, and restarts the owners with the records of that write damaged on {@code damagedIds}. */
+    private void loseWrite(List<String> damagedIds, boolean isLastDiskEmpty) {
+        Map<String, Integer> startIndexes = countLogRecords();
+        var write = client.put(PROFILE, NEW_VALUE);
+        cluster.runFor(200 * MILLISECOND);
+        Map<String, Integer> endIndexes = countLogRecords();
+        write.awaitCompletion();
+        cluster.runFor(2 * SECOND);
+        restartNodes(OWNERS, () -> {
+            for (String nodeId : damagedIds) {
+                SimulatedNode node = cluster.getNode(nodeId);
+                node.restoreDisk(
+                        isLastDiskEmpty && nodeId.equals(damagedIds.getLast())
+                                ? DiskImage.EMPTY
+                                : node.copyDisk().withLostLogRecords(startIndexes.get(nodeId), endIndexes.get(nodeId)));
+            }
+        });
+    }
+
+    private Map<String, Integer> countLogRecords() {
+        Map<String, Integer> counts = new HashMap<>();
+        OWNERS.forEach(
+                nodeId -> counts.put(nodeId, cluster.getNode(nodeId).copyDisk().getLogRecordCount()));
+        return counts;
+    }
+}
