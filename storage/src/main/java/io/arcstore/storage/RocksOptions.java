@@ -79,6 +79,11 @@ final class RocksOptions implements AutoCloseable {
         return (int) Math.min(maxCount, minCount + memoryBudgetBytes / BUDGET_BYTES_PER_THREAD);
     }
 
+    /** Returns the number of files in level 0 at which writes of large documents wait for its compaction. */
+    long getMaxTopLevelFileCount() {
+        return MEMTABLES_PER_TOP_LEVEL + memoryBudgetBytes / BUDGET_BYTES_PER_THREAD;
+    }
+
     /** Returns the limit of all memtables together. One batch can make a memtable several times its nominal size. */
     long getMaxMemtableTotalBytes() {
         return memoryBudgetBytes * 3 / 4;

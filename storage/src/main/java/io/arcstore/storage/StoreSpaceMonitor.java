@@ -55,7 +55,6 @@ final class StoreSpaceMonitor implements AutoCloseable {
     }
 
     /**
-     * /**
      * Blocks the writer while all memtables are full, or a flush can make room for {@code batchBytes}. Inside RocksDB it would
      * also block the request that repeats a failed flush. It also delays the writer while the next compaction of level 0 would
      * outgrow its share of the disk.
@@ -77,6 +76,16 @@ final class StoreSpaceMonitor implements AutoCloseable {
                             >= RocksOptions.MAX_MEMTABLE_COUNT) {
                 LockSupport.parkNanos(FLUSH_POLL_NANOS);
             }
+        }
+    }
+
+    /** Blocks the writer of large documents while level 0 has many files, because every cursor holds a block of each. */
+    void awaitTopLevelCompaction() throws RocksDBException {
+        while (!dispatcher.isStopped()
+                && Long.parseLong(database.rocks().getProperty("rocksdb.num-files-at-level0"))
+                        >= database.options().getMaxTopLevelFileCount()
+                && database.rocks().getLongProperty("rocksdb.num-running-compactions") > 0) {
+            LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
     }
 

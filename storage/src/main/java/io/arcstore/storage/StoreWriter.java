@@ -4,6 +4,7 @@ import io.arcstore.model.Usage;
 import io.arcstore.node.port.StoreOperation;
 import java.io.IOException;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -15,6 +16,8 @@ import org.rocksdb.WriteBatch;
  * the holder of the write lock: a task of the writer thread or, between two of those, a salvage.
  */
 final class StoreWriter implements AutoCloseable {
+    private static final int LARGE_DOCUMENT_BYTES = 512 << 10;
+
     private final RocksDatabase database;
     private final SizeReader sizeReader;
     private final UsageTable usage;
@@ -162,7 +165,11 @@ final class StoreWriter implements AutoCloseable {
     }
 
     private void applyBatch(List<StoreOperation> operations, long batchCount) throws RocksDBException {
-        long batchBytes = estimateBatchBytes(operations);
+        LongSummaryStatistics documentBytes = measureDocuments(operations);
+        if (documentBytes.getMax() >= LARGE_DOCUMENT_BYTES) {
+            spaceMonitor.awaitTopLevelCompaction();
+        }
+        long batchBytes = documentBytes.getSum();
         spaceMonitor.awaitFreeMemtable(batchBytes);
         boolean isOversized = batchBytes > database.options().getMaxMemtableTotalBytes() / 16;
         if (isOversized) {
@@ -206,12 +213,12 @@ final class StoreWriter implements AutoCloseable {
         writeBatch = new WriteBatch(capacityBytes);
     }
 
-    private static long estimateBatchBytes(List<StoreOperation> operations) {
+    private static LongSummaryStatistics measureDocuments(List<StoreOperation> operations) {
         return operations.stream()
                 .mapToLong(operation -> operation instanceof StoreOperation.PutDocument put
                         ? put.document().getByteCount()
                         : 0)
-                .sum();
+                .summaryStatistics();
     }
 
     private SharedSnapshot captureLatestState() {
