@@ -34,7 +34,7 @@ public record MemoryBudget(
 
     private static final int CONNECTION_BYTES = 32 << 10;
     private static final int MAX_CONNECTION_COUNT = 16_384;
-    private static final long MIN_CACHE_BYTES = 24 << 20;
+    private static final long MIN_CACHE_BYTES = 16 << 20;
     private static final long MIN_STORE_BYTES = 32 << 20;
 
     /** Returns the budget of a process whose heap is {@code heapBytes}. */
@@ -118,8 +118,13 @@ public record MemoryBudget(
         return 2 * bufferBytes;
     }
 
+    /** Returns the unsent output, to clients or to peers, at which a node builds no further large result for them. */
+    public long getLargeOutputBytes() {
+        return retainedLogBytes / 4;
+    }
+
     /** Returns the limit of open connections, whose buffers and TLS state are outside the heap. */
     public int getConnectionCount() {
-        return (int) Math.min(MAX_CONNECTION_COUNT, 4 * bufferBytes / CONNECTION_BYTES);
+        return (int) Math.min(MAX_CONNECTION_COUNT, 2 * retainedLogBytes / CONNECTION_BYTES);
     }
 }

@@ -45,7 +45,7 @@ final class ReservationQueue {
             Requester requester,
             Consumer<Runnable> onGranted) {}
 
-    /** With {@code isChannelLimited}, a channel must have capacity, and holds reservations for about one full reply. */
+    /** With {@code isChannelLimited}, a channel must have capacity, and gets nothing more once it has reserved one full reply or half the limit. */
     ReservationQueue(Scheduler scheduler, long limitBytes, boolean isChannelLimited) {
         this.scheduler = scheduler;
         this.limitBytes = limitBytes;
@@ -128,7 +128,9 @@ final class ReservationQueue {
     private boolean isChannelReady(Requester requester) {
         ReplyChannel channel = requester.getChannel();
         return !isChannelLimited
-                || (channel.hasCapacity() && reservedBytesByChannel.getOrDefault(channel, 0L) < Limits.MAX_REPLY_BYTES);
+                || (channel.hasCapacity()
+                        && reservedBytesByChannel.getOrDefault(channel, 0L)
+                                < Math.min(limitBytes / 2, Limits.MAX_REPLY_BYTES));
     }
 
     private int getWaiterCount() {

@@ -1,13 +1,17 @@
 package io.arcstore.server.net;
 
+import io.arcstore.node.MemoryBudget;
+
 /** The bytes that several connections hold together. At the limit new work stops. */
 final class ByteBudget {
     private final long limitBytes;
+    private final long largeResultLimitBytes;
     private long usedBytes;
     private long directBytes;
 
-    ByteBudget(long limitBytes) {
-        this.limitBytes = limitBytes;
+    ByteBudget(MemoryBudget memory) {
+        this.limitBytes = memory.getFrameBytes();
+        this.largeResultLimitBytes = memory.getLargeOutputBytes();
     }
 
     void addHeapBytes(long delta) {
@@ -19,9 +23,9 @@ final class ByteBudget {
         directBytes += delta;
     }
 
-    /** Returns whether large frames must wait, which leaves the rest of the budget to small ones. */
-    boolean isHalfUsed() {
-        return usedBytes >= limitBytes / 2;
+    /** Returns whether large results must wait, which leaves the rest of the budget to other frames. */
+    boolean blocksLargeResults() {
+        return usedBytes >= largeResultLimitBytes;
     }
 
     boolean isExhausted() {

@@ -4,6 +4,7 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.RequestHandler;
+import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Codec;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientSession implements Session, ReplyChannel {
     private static final long PAUSE_UNSENT_BYTES = 256 << 10;
     private static final long MAX_UNSENT_BYTES = 32 << 20;
-    /** Whatever the other clients hold, one with less blocked output than this is read. */
+    /** Whatever the other clients hold, one with less blocked output than this is read, and one without any gets results of this size. */
     private static final long GUARANTEED_UNSENT_BYTES = 64 << 10;
 
     private static final Codec<Long> CALL_ID = Codec.of(Long.class);
@@ -120,7 +121,7 @@ final class ClientSession implements Session, ReplyChannel {
 
     @Override
     public boolean hasCapacity() {
-        return !shared.outputBudget().isHalfUsed() && !connection.hasUnsentHeapFrame() && !isBehind();
+        return !shared.outputBudget().blocksLargeResults() && !connection.hasUnsentHeapFrame() && !isBehind();
     }
 
     @Override
@@ -173,9 +174,18 @@ final class ClientSession implements Session, ReplyChannel {
     }
 
     /** Frames on the heap do not count, because {@link #hasCapacity} has bounded them before they were built. */
-    private boolean isOutputFull() {
+    private boolean isOutputFull(Response response) {
         return connection.getUnsentDirectBytes() > MAX_UNSENT_BYTES
-                || (shared.outputBudget().isExhaustedByDirectBytes() && connection.getBlockedBytes() > 0);
+                || (shared.outputBudget().isExhaustedByDirectBytes()
+                        && (connection.getBlockedBytes() > 0 || getResultBytes(response) > GUARANTEED_UNSENT_BYTES));
+    }
+
+    private static long getResultBytes(Response response) {
+        return switch (response) {
+            case Response.ReadResult result -> ScanExecutor.sumReplyBytes(result.results());
+            case Response.TentativeResult tentative -> getResultBytes(tentative.result());
+            default -> 0;
+        };
     }
 
     private void sendResponse(long callId, Response response) {
@@ -236,7 +246,7 @@ final class ClientSession implements Session, ReplyChannel {
             if (isReadOrWrite()) {
                 shared.metrics().recordDuration(!isRead(), arrivalNanos);
             }
-            boolean isDropped = isDroppable(response) && isOutputFull();
+            boolean isDropped = isDroppable(response) && isOutputFull(response);
             sendResponse(callId, isDropped ? TOO_MUCH_OUTPUT : authorizer.filterResponse(response));
         }
     }

@@ -27,7 +27,7 @@ final class Connection extends ByteToMessageDecoder {
     static final int HANDSHAKE_TIMEOUT_TICKS = 5;
     /** How long a large frame may take to arrive, and how long one output buffer may take to leave. */
     static final int TRANSFER_TIMEOUT_TICKS = 30;
-    /** While the output budget is exhausted, a connection that reads more slowly than this may be closed. */
+    /** While its output delays that of others, a connection that reads more slowly than this may be closed. */
     private static final int MIN_OUTPUT_BYTES_PER_TICK = 4 << 20;
     /** The first buffer of an iteration; later ones are larger. A frame of up to half this size never makes one grow. */
     private static final int OUTPUT_BUFFER_BYTES = 32 << 10;
@@ -245,8 +245,9 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     void checkTimeouts() {
-        long outputTimeoutTicks =
-                outputBudget.isExhausted() ? 1 + blockedBytes / MIN_OUTPUT_BYTES_PER_TICK : TRANSFER_TIMEOUT_TICKS;
+        boolean delaysOthers =
+                outputBudget.isExhausted() || (outputBudget.blocksLargeResults() && blockedBytes > LARGE_FRAME_BYTES);
+        long outputTimeoutTicks = delaysOthers ? 1 + blockedBytes / MIN_OUTPUT_BYTES_PER_TICK : TRANSFER_TIMEOUT_TICKS;
         if (!isEstablished && ++handshakeTicks > HANDSHAKE_TIMEOUT_TICKS) {
             closeWithWarning("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
         } else if (largeInputFrame != null && ++inputTicks > TRANSFER_TIMEOUT_TICKS) {

@@ -55,7 +55,7 @@ public final class NodeNetwork {
         self = configuration.member();
         credentials = configuration.credentials();
         connections = new ConnectionSet(loop, memory.getConnectionCount());
-        transport = new PeerTransport(self, connections, credentials, memory.getFrameBytes(), this::getNode);
+        transport = new PeerTransport(self, connections, credentials, memory, this::getNode);
         ProcessMetrics metrics = new ProcessMetrics(credentials.findTls());
         http = new NodeHttpApplication(this::getNode, loop, credentials, metrics, configuration.dataDirectory())
                 .createService();
@@ -64,7 +64,7 @@ public final class NodeNetwork {
                 request -> getNode().onRequestRefused(request),
                 new RequestBudget(memory.getRequestBytes()),
                 new RequestScheduler(loop),
-                new ByteBudget(memory.getFrameBytes()),
+                new ByteBudget(memory),
                 metrics,
                 requestHandler);
     }

@@ -53,7 +53,7 @@ final class PeerLink implements ReplyChannel {
     @Override
     public boolean hasCapacity() {
         Connection connection = findSendingConnection();
-        return !transport.getOutputBudget().isHalfUsed()
+        return !transport.getOutputBudget().blocksLargeResults()
                 && (connection == null || connection.getUnsentBytes() < GUARANTEED_UNSENT_BYTES);
     }
 

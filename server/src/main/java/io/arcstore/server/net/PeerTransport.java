@@ -2,6 +2,7 @@ package io.arcstore.server.net;
 
 import io.arcstore.client.Addresses;
 import io.arcstore.model.Member;
+import io.arcstore.node.MemoryBudget;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.Transport;
@@ -61,15 +62,15 @@ final class PeerTransport implements Transport {
             Member self,
             ConnectionSet connections,
             NodeCredentials credentials,
-            long frameLimitBytes,
+            MemoryBudget memory,
             Supplier<NodeEndpoint> node) {
         this.nodeId = self.id();
         this.ownAddress = self.address();
         this.loop = connections.getLoop();
         this.connections = connections;
         this.credentials = credentials;
-        this.outputBudget = new ByteBudget(frameLimitBytes);
-        this.inputBudget = new ByteBudget(frameLimitBytes);
+        this.outputBudget = new ByteBudget(memory);
+        this.inputBudget = new ByteBudget(memory);
         this.node = node;
     }
 
