@@ -63,7 +63,7 @@ With `pread` failing with `EIO` for one 4 KiB page (a preloaded library), a scan
   adjacent block now ends the search.
 - **A flush returned before the metadata was durable.** `SalvageFuzzTest` lost two or three metadata-only batches in 5 of 48 histories with frequent restarts. The first guess,
   a compaction that took a missing table for an empty one, was wrong, and damage played no part. In an atomic flush, RocksDB 11.8 pairs the column families with memtable
-  ids from an unordered map, so it can return with an earlier flush. Version 11.14 has the fix. The store now flushes again if an immutable memtable remains.
+  ids from an unordered map, so it can return with an earlier flush. Version 11.14 has the fix. The store now flushes again if an immutable memtable remains, and 80 such histories pass.
 - **Copies written after the flush were too late.** The fault harness killed a node between the two and flipped a bit in the new metadata table. A table is now copied in the
   callback of its creation.
 - **`onBackgroundError` cannot report a failed flush** without a write-ahead log, because the Java enum lacks that reason. The results of the jobs are used instead.
@@ -71,5 +71,6 @@ With `pread` failing with `EIO` for one 4 KiB page (a preloaded library), a scan
 ## Limits
 
 - The salvage of a table in level 0 scans the whole store twice, about 9 s per GB here, without compactions. The Java binding cannot list a table's tombstones, which would avoid that.
+- A read error that lasts through a salvage is taken as permanent. Nothing reads the table in `damaged/` again.
 - The last record of the manifest has no copy for some milliseconds. A crash then, and damage to that record, quarantines the store.
 - A table that was damaged before it got its copy, as in a directory of format 2 or on a full disk, has no such protection.

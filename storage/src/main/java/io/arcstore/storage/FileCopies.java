@@ -53,11 +53,24 @@ final class FileCopies {
         return wasDifferent;
     }
 
+    /** Like {@link #restoreFile}, but a document table on a sector that cannot be written only stays damaged. */
+    boolean restoreTable(TableFile table) throws IOException {
+        try {
+            return restoreFile(table.path());
+        } catch (IOException exception) {
+            if (table.isMetadata() || DataDisk.isOutOfSpace(exception)) {
+                throw exception;
+            }
+            LOGGER.warn("Cannot restore table {} from its copy: {}", table.path(), exception.toString());
+            return false;
+        }
+    }
+
     void restoreMetadataTables(LiveFiles files) {
         try {
             for (TableFile table : files.tables()) {
                 if (table.isMetadata()) {
-                    var _ = restoreFile(table.path());
+                    var _ = restoreTable(table);
                 }
             }
         } catch (IOException exception) {

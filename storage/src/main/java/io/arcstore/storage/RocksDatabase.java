@@ -301,7 +301,7 @@ final class RocksDatabase implements AutoCloseable {
             openHandles();
             for (TableFile table : listLiveFiles().tables()) {
                 if (unopenableTables.contains(table.path()) || Files.notExists(table.path())) {
-                    var _ = copies.restoreFile(table.path());
+                    var _ = copies.restoreTable(table);
                     if (!TableReader.isIntact(table)) {
                         damagedTableConsumer.accept(table.getName());
                     }

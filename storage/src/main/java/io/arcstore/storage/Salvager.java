@@ -163,7 +163,7 @@ final class Salvager implements AutoCloseable {
         database.rocks().disableFileDeletions();
         try {
             for (TableFile table : database.listLiveFiles().findTables(names)) {
-                boolean isChanged = database.getCopies().restoreFile(table.path());
+                boolean isChanged = database.getCopies().restoreTable(table);
                 if (table.isMetadata() && !TableReader.isIntact(table)) {
                     throw new CorruptDataException("the metadata table " + table.path() + " and its copy are damaged");
                 }
