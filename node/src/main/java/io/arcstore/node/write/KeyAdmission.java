@@ -29,7 +29,6 @@ final class KeyAdmission {
         if (results.hasExpiredKey(context.scheduler().getWallClockMillis())) {
             return true;
         }
-        // The keys get as much of the heap as the retained log.
         long maxNodeKeyCount = context.options().memory().getIdempotencyKeyBytes() / HEAP_BYTES_PER_KEY;
         List<ArcReplica> allReplicas = replicas.getAll();
         return results.getKeyCount() < MAX_KEYS_PER_ARC
