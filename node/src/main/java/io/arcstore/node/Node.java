@@ -144,7 +144,8 @@ public final class Node implements NodeEndpoint {
         audit = new LeadershipAudit(context, replicas);
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
         snapshotSender = new SnapshotSender(context, replicas, readLatency);
-        logRetention = new LogRetention(peers, replicas, snapshotSender, options.retainedLogBytes());
+        logRetention = new LogRetention(
+                peers, replicas, snapshotSender, options.memory().retainedLogBytes());
         resultEviction = new ResultEviction(context, replicas);
         snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
         backlogAdmission = new BacklogAdmission(context);

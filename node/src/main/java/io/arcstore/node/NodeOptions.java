@@ -37,10 +37,6 @@ public record NodeOptions(
                 treeFanOut);
     }
 
-    public long retainedLogBytes() {
-        return memory.retainedLogBytes();
-    }
-
     public NodeOptions withMemory(MemoryBudget newMemory) {
         return new NodeOptions(
                 newMemory, checkpointBytes, snapshotChunkBytes, maxRecordedResults, demotionNanos, treeFanOut);

@@ -128,14 +128,14 @@ public final class DataDirectory implements AutoCloseable {
         if (Files.exists(path.resolve(STORES_DIRECTORY))) {
             refuseDeniedAccess(path.resolve(STORES_DIRECTORY));
         }
-        // The log is created last, so with a log there must be documents, and without one they must be empty.
+        // The log is created last, so with a log there must be documents, and documents without one have lost it.
         Path logDirectory = path.resolve(STORES_DIRECTORY).resolve("log");
         boolean isNew = !SegmentFiles.hasManifest(logDirectory);
         RocksDocumentStore documents = RocksDocumentStore.open(
                 logDirectory.resolveSibling("documents"), disk, isNew, memoryBudgetBytes, eventLoop, onFatalError);
         try {
             if (isNew && documents.hasStoredBatches()) {
-                throw new CorruptDataException("the log in " + logDirectory + " is missing, but documents exist");
+                SegmentFiles.recordLostLog(logDirectory);
             }
             stores = new Stores(SegmentLogStore.open(logDirectory, disk, eventLoop, onFatalError), documents);
             return stores;

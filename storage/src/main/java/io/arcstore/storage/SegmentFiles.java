@@ -100,6 +100,12 @@ final class SegmentFiles {
                 || (Files.exists(directory) && !listSequences(directory).isEmpty());
     }
 
+    /** Creates a log whose only segment is missing, so that its replay reports lost records. */
+    static void recordLostLog(Path directory) throws IOException {
+        DurableFiles.createDirectories(directory);
+        DurableFiles.writeLines(directory.resolve(MANIFEST_FILE), List.of(MANIFEST_FORMAT, "1", "1"));
+    }
+
     static FileChannel openChannel(Path file) throws IOException {
         return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }

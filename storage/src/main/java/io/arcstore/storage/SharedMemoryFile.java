@@ -31,7 +31,8 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     private static final long FORMAT_VERSION = 1;
     private static final int NONCE_OFFSET = 8;
     private static final int SEQUENCE_OFFSET = 16;
-    private static final int FILE_BYTES = 24;
+    private static final int DURABLE_SEQUENCE_OFFSET = 24;
+    private static final int FILE_BYTES = 32;
     private static final int USER_ID = (int) new UnixSystem().getUid();
 
     private final Path directory;
@@ -65,9 +66,9 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     }
 
     @Override
-    public void writeWatermark(long nonce, long sequence) {
-        // A kill between the first two stores must not leave the nonce with a sequence of 0.
-        content.putLong(SEQUENCE_OFFSET, sequence);
+    public void writeWatermark(long nonce, long sequence, long durableSequence) {
+        // A kill between these stores must not leave the nonce with a sequence of 0.
+        content.putLong(SEQUENCE_OFFSET, sequence).putLong(DURABLE_SEQUENCE_OFFSET, durableSequence);
         VarHandle.storeStoreFence();
         content.putLong(NONCE_OFFSET, nonce);
     }
@@ -94,7 +95,12 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
             // A process that has opened this file at the same moment must not get the watermark too.
             previous.write(ByteBuffer.allocate(Long.BYTES), 0);
             Files.delete(file);
-            return isValid ? new Watermark(bytes.getLong(NONCE_OFFSET), bytes.getLong(SEQUENCE_OFFSET)) : null;
+            return isValid
+                    ? new Watermark(
+                            bytes.getLong(NONCE_OFFSET),
+                            bytes.getLong(SEQUENCE_OFFSET),
+                            bytes.getLong(DURABLE_SEQUENCE_OFFSET))
+                    : null;
         }
     }
 

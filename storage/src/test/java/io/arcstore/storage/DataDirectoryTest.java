@@ -12,8 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
     @TempDir
@@ -86,10 +84,8 @@ class DataDirectoryTest {
         assertThat(TestFiles.listFiles(path, "")).containsExactly(foreignFile);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"log", "documents"})
-    void lostStoreIsCorruptionAndQuarantineRestartsEmpty(String lostName) throws IOException {
-        String directoryId = readDirectoryId(path);
+    /** Stores a batch, and then removes the store {@code lostName}. */
+    private void loseStore(String lostName) throws IOException {
         try (DataDirectory directory = DataDirectory.open(path, "n1")) {
             DataDirectory.Stores stores = openStores(directory);
             stores.log().replay((_, _) -> {});
@@ -99,6 +95,25 @@ class DataDirectoryTest {
             loop.runUntil(() -> !completed.isEmpty());
         }
         Files.move(path.resolve("stores").resolve(lostName), path.resolve("lost"));
+    }
+
+    @Test
+    void lostLogIsReportedByTheReplayAndKeepsTheDocuments() throws IOException {
+        loseStore("log");
+        try (DataDirectory directory = DataDirectory.open(path, "n1")) {
+            DataDirectory.Stores stores = openStores(directory);
+            ReplayTranscript transcript = new ReplayTranscript();
+            stores.log().replay(transcript);
+
+            assertThat(transcript.events).containsExactly(ReplayTranscript.LOSS);
+            assertThat(stores.documents().hasStoredBatches()).isTrue();
+        }
+    }
+
+    @Test
+    void lostDocumentStoreIsCorruptionAndQuarantineRestartsEmpty() throws IOException {
+        String directoryId = readDirectoryId(path);
+        loseStore("documents");
         try (DataDirectory directory = DataDirectory.open(path, "n1")) {
             assertThatThrownBy(() -> openStores(directory)).isInstanceOf(CorruptDataException.class);
             assertThat(directory.quarantine()).isNotEmptyDirectory();

@@ -28,13 +28,13 @@ class SharedMemoryFileTest {
     void onlyTheNextProcessOfTheSameNodeAndClusterGetsTheWatermark() throws IOException {
         try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
             assertThat(file.takeWatermark("cluster")).isNull();
-            file.writeWatermark(7, 42);
+            file.writeWatermark(7, 42, 41);
         }
 
         assertThat(takeWatermark("other", "n1")).isNull();
         assertThat(takeWatermark("cluster", "n2")).isNull();
-        assertThat(takeWatermark("cluster", "n1")).isEqualTo(new Watermark(7, 42));
-        assertThat(takeWatermark("cluster", "n1")).isNotEqualTo(new Watermark(7, 42));
+        assertThat(takeWatermark("cluster", "n1")).isEqualTo(new Watermark(7, 42, 41));
+        assertThat(takeWatermark("cluster", "n1")).isNotEqualTo(new Watermark(7, 42, 41));
     }
 
     @Test
@@ -42,7 +42,7 @@ class SharedMemoryFileTest {
         try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
             file.takeWatermark("cluster");
             file.invalidateWatermark();
-            file.writeWatermark(7, 42);
+            file.writeWatermark(7, 42, 41);
         }
 
         assertThat(takeWatermark("cluster", "n1")).isNull();

@@ -62,24 +62,28 @@ class LogDamageIT {
                     RecoveryFixture.readContent(segment).indexOf(RecoveryFixture.createText(DOCUMENT_COUNT - 1)));
             restartAndAssertDocuments(cluster);
 
-            try (ArcstoreClient client = cluster.connect()) {
-                client.put("lost/1", ("\"lost-text" + "x".repeat(6 * BLOCK_BYTES) + '"').getBytes(UTF_8));
-                RecoveryFixture.stopNodes(cluster, "KILL");
-            }
-            segment = RecoveryFixture.listSegments(cluster, "n1").getLast();
-            byte[] content = Files.readAllBytes(segment);
-            int offset = RecoveryFixture.readContent(segment).indexOf("lost-text");
-            Arrays.fill(content, offset, offset + 4 * BLOCK_BYTES, (byte) 0);
-            Files.write(segment, content);
-            cluster.run("cluster", "start-node", "n1").requireSuccess();
-
-            TestCluster.waitUntil(
-                    "status reports the loss",
-                    () -> cluster.run("status").output().contains("--accept-log-loss"));
-            cluster.run("get", "lost/1").requireFailure(1, "UNAVAILABLE");
-            cluster.run("cluster", "recover", "--accept-log-loss").requireSuccess();
-            RecoveryFixture.assertDocuments(cluster, DOCUMENT_COUNT, DOCUMENT_BYTES);
+            eraseWriteAndAcceptLoss(cluster, false);
+            eraseWriteAndAcceptLoss(cluster, true);
         }
+    }
+
+    private static void eraseWriteAndAcceptLoss(TestCluster cluster, boolean isEndErased) throws IOException {
+        try (ArcstoreClient client = cluster.connect()) {
+            client.put("lost/1", ("\"lost-text" + "x".repeat(6 * BLOCK_BYTES) + '"').getBytes(UTF_8));
+            RecoveryFixture.stopNodes(cluster, "KILL");
+        }
+        Path segment = RecoveryFixture.listSegments(cluster, "n1").getLast();
+        byte[] content = Files.readAllBytes(segment);
+        int offset = RecoveryFixture.readContent(segment).indexOf("lost-text");
+        Arrays.fill(content, offset, isEndErased ? content.length : offset + 4 * BLOCK_BYTES, (byte) 0);
+        Files.write(segment, content);
+        cluster.run("cluster", "start-node", "n1").requireSuccess();
+
+        TestCluster.waitUntil(
+                "status reports the loss", () -> cluster.run("status").output().contains("--accept-log-loss"));
+        cluster.run("get", "lost/1").requireFailure(1, "UNAVAILABLE");
+        cluster.run("cluster", "recover", "--accept-log-loss").requireSuccess();
+        RecoveryFixture.assertDocuments(cluster, DOCUMENT_COUNT, DOCUMENT_BYTES);
     }
 
     private static void restartAndAssertDocuments(TestCluster cluster) throws IOException {

@@ -3,6 +3,7 @@ package io.arcstore.node.lifecycle;
 import io.arcstore.node.wal.Checkpointer;
 import io.arcstore.node.wal.ReplicaId;
 import io.arcstore.node.wal.SharedLog;
+import io.arcstore.node.wal.SharedLog.Verification;
 import io.arcstore.node.wal.WalCodec;
 import io.arcstore.node.wal.WalRecord;
 import io.arcstore.node.wal.WalRecord.ReplicaDescriptor;
@@ -66,19 +67,25 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
     }
 
     /**
-     * Replays the log, and returns whether it is known to be current. The caller then opens the replica of each stored state machine.
+     * Replays the log. The caller then opens the replica of each stored state machine.
      *
      * @param storedPositions the applied entry of each state machine in the document store, by arc id
      * @param clusterId that of the stored topology, if there is one
+     * @param isOnlyCopy whether the arcs have no other owners, which would supply the end of a truncated log
      */
-    public boolean recoverReplicas(Map<Long, LogPosition> storedPositions, @Nullable String clusterId) {
+    public Verification recoverReplicas(
+            Map<Long, LogPosition> storedPositions, @Nullable String clusterId, boolean isOnlyCopy) {
         Map<Long, Recovery.RecoveredReplica> recoveredReplicas =
                 Recovery.recoverReplicas(storedPositions, log, maxEntryBytes);
-        boolean isLogCurrent = clusterId != null && log.attachRestartMemory(clusterId);
+        Verification verification = clusterId == null ? Verification.UNKNOWN : log.attachRestartMemory(clusterId);
         recoveredReplicas.forEach((arcId, recovered) -> {
-            long incarnationId = isLogCurrent && recovered.incarnationId() != ReplicaHistory.NO_INCARNATION
-                    ? recovered.incarnationId()
-                    : host.createIncarnationId();
+            if (isOnlyCopy && verification == Verification.TRUNCATED) {
+                recovered.log().setLostEnd(LogPosition.UNBOUNDED);
+            }
+            long incarnationId =
+                    verification == Verification.CURRENT && recovered.incarnationId() != ReplicaHistory.NO_INCARNATION
+                            ? recovered.incarnationId()
+                            : host.createIncarnationId();
             replicas.put(
                     arcId,
                     new DurableReplica(recovered.descriptor(), incarnationId, recovered.log(), recovered.state(), log));
@@ -87,7 +94,7 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
         });
         appendListing();
         log.flush();
-        return isLogCurrent;
+        return verification;
     }
 
     /** Opens the replica of a state machine that is durable in the store: a recovered one, or one of a new cluster. */

@@ -16,6 +16,7 @@ import io.arcstore.node.store.Keyspace;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.wal.Checkpointer;
+import io.arcstore.node.wal.SharedLog;
 import io.arcstore.node.wal.WalRecord.SplitOrigin;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.wire.Codec;
@@ -74,22 +75,26 @@ public final class ReplicaSet {
         Map<Long, LogPosition> storedPositions = new LinkedHashMap<>();
         machines.forEach((arcId, machine) -> storedPositions.put(arcId, getPosition(machine.getState())));
         Topology topology = context.topology().find();
-        boolean isLogCurrent =
-                lifecycle.recoverReplicas(storedPositions, topology == null ? null : topology.getClusterId());
+        SharedLog.Verification verification = lifecycle.recoverReplicas(
+                storedPositions,
+                topology == null ? null : topology.getClusterId(),
+                topology != null && topology.getSettings().replicationFactor() == 1);
         machines.values().forEach(this::addStoredReplica);
         context.log()
                 .getDamageDescriptions()
                 .forEach(description -> LOGGER.error("Log records are lost: {}. Check the disk.", description));
         if (!machines.isEmpty()) {
             LOGGER.info(
-                    "Recovered {} replicas, {} of them with lost entries. The disk is {}.",
+                    "Recovered {} replicas, {} of them with lost entries. The log {}.",
                     machines.size(),
                     getAll().stream()
                             .filter(replica -> replica.getDurable().hasLostEntries())
                             .count(),
-                    isLogCurrent
-                            ? "current, so voters remain voters"
-                            : "not known to be current, so each must be admitted again");
+                    switch (verification) {
+                        case CURRENT -> "is current, so voters remain voters";
+                        case TRUNCATED -> "lacks synced records, so it is damaged or an old copy";
+                        case UNKNOWN -> "is not known to be current, so each must be admitted again";
+                    });
         }
         for (byte[] value : metadata.getValues(MetadataKind.PARTIAL_SNAPSHOT)) {
             Arc arc = Codec.of(Arc.class).decode(value);

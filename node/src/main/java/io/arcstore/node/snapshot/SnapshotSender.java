@@ -147,7 +147,8 @@ public final class SnapshotSender {
         double progress = (double) transfer.sentBytes
                 / (double)
                         Math.max(1, context.store().getUsage(replica.getArcId()).byteCount());
-        return tailBytes > progress * MAX_RETAINED_LOG_SHARE * context.options().retainedLogBytes();
+        return tailBytes
+                > progress * MAX_RETAINED_LOG_SHARE * context.options().memory().retainedLogBytes();
     }
 
     private void sendChunk(String peerId, SnapshotRequest request, Transfer transfer, StoreSnapshot snapshot) {

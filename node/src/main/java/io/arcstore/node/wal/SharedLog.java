@@ -51,6 +51,15 @@ public final class SharedLog {
     /** The only record of data directory version 2. */
     public record LogRecord(long arcId, LogSlice slice) {}
 
+    /** What the restart memory says about the replayed log. */
+    public enum Verification {
+        /** It reaches every record on which a message of the last process may depend. */
+        CURRENT,
+        /** It ends before records that the last process had synced. */
+        TRUNCATED,
+        UNKNOWN
+    }
+
     /** Receives the content of the log, oldest first. */
     public interface ReplayListener {
         /** {@code address} identifies a record with entries for {@link #readSlice}. */
@@ -101,21 +110,23 @@ public final class SharedLog {
         return damageDescriptions;
     }
 
-    /**
-     * Takes over the restart memory, which must precede any message to the cluster. Returns whether this is the first call, and
-     * the replay has reached every record on which a message of the last process may depend.
-     */
-    public boolean attachRestartMemory(String clusterId) {
+    /** Takes over the restart memory, which must precede any message to the cluster. Only the first call can verify the replay. */
+    public Verification attachRestartMemory(String clusterId) {
         if (isRestartMemoryAttached) {
-            return false;
+            return Verification.UNKNOWN;
         }
         RestartMemory.Watermark watermark = restartMemory.takeWatermark(clusterId);
         isRestartMemoryAttached = true;
         requireSequence(requiredSequence);
-        return watermark != null
-                && lastReplayedAppend != null
-                && lastReplayedAppend.nonce() == watermark.nonce()
-                && lastReplayedAppend.sequence() >= watermark.sequence();
+        if (watermark == null || lastReplayedAppend == null || lastReplayedAppend.nonce() != watermark.nonce()) {
+            return Verification.UNKNOWN;
+        }
+        if (lastReplayedAppend.sequence() >= watermark.sequence()) {
+            return Verification.CURRENT;
+        }
+        return lastReplayedAppend.sequence() < watermark.durableSequence()
+                ? Verification.TRUNCATED
+                : Verification.UNKNOWN;
     }
 
     public void append(WalRecord record) {
@@ -214,7 +225,7 @@ public final class SharedLog {
     private void requireSequence(long sequence) {
         requiredSequence = Math.max(requiredSequence, sequence);
         if (isRestartMemoryAttached) {
-            restartMemory.writeWatermark(nonce, requiredSequence);
+            restartMemory.writeWatermark(nonce, requiredSequence, durableSequence);
         }
     }
 }

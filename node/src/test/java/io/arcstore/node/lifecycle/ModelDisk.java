@@ -151,8 +151,8 @@ final class ModelDisk implements LogStore, RestartMemory {
     }
 
     @Override
-    public void writeWatermark(long nonce, long sequence) {
-        watermark = new Watermark(nonce, sequence);
+    public void writeWatermark(long nonce, long sequence, long durableSequence) {
+        watermark = new Watermark(nonce, sequence, durableSequence);
     }
 
     private static boolean runCallbacks(List<Runnable> callbacks) {

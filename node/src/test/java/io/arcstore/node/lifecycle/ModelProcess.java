@@ -36,7 +36,7 @@ final class ModelProcess implements ReplicaLifecycle.Host {
         lifecycle = new ReplicaLifecycle(log, this, MAX_ENTRY_BYTES);
         checkpointer = new Checkpointer(log, disk, disk::requestFlush, lifecycle, () -> 0, 0);
         appliedPositions = new TreeMap<>(disk.getStore());
-        lifecycle.recoverReplicas(disk.getStore(), "cluster");
+        lifecycle.recoverReplicas(disk.getStore(), "cluster", false);
         disk.getStore().forEach((arcId, position) -> attachState(lifecycle.openStored(arcId), position));
     }
 

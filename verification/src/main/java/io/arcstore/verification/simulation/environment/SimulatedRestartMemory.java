@@ -15,7 +15,7 @@ final class SimulatedRestartMemory implements RestartMemory {
     }
 
     @Override
-    public void writeWatermark(long nonce, long sequence) {
-        watermark = new Watermark(nonce, sequence);
+    public void writeWatermark(long nonce, long sequence, long durableSequence) {
+        watermark = new Watermark(nonce, sequence, durableSequence);
     }
 }
