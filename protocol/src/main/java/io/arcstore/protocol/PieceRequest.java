@@ -46,7 +46,10 @@ public sealed interface PieceRequest extends Request {
             @OptionalField(2) long maxBytes)
             implements PieceRequest {}
 
-    /** The first phase of a transaction, answered with a {@link Response.VoteResult}. */
+    /**
+     * The first phase of a transaction. The answer is a {@link Response.VoteResult}, or {@link Response.Done} while the piece
+     * is evaluating. Without {@code writes}, it only asks for the answer to an earlier request, and may get NOT_FOUND.
+     */
     @Tag(32328)
     record PreparePiece(long arcId, Extent extent, TransactionId id, List<List<Mutation>> writes)
             implements PieceRequest {}

@@ -57,6 +57,17 @@ final class JsonText {
         }
     }
 
+    /** Returns a hash that is equal for names that {@link #compareNames} finds equal. */
+    static int hashName(byte[] json, int memberStart) {
+        int hash = 0;
+        for (int offset = memberStart + 1; json[offset] != '"'; ) {
+            int codePoint = readCodePoint(json, offset);
+            hash = 31 * hash + codePoint;
+            offset += getEncodedLength(json, offset, codePoint);
+        }
+        return hash;
+    }
+
     private static int findStringEnd(byte[] json, int start) {
         int offset = start + 1;
         while (json[offset] != '"') {

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * text order, after {@link #ROOT}, which stands for the document.
  *
  * <p>It takes four integers per member, and a member has at least five bytes. Lookup is a binary search, so that no choice
- * of names can make it slow, as hash collisions would.
+ * of names can make it quadratic, as in a hash table.
  */
 final class MemberIndex {
     static final int ROOT = 0;
@@ -16,12 +16,17 @@ final class MemberIndex {
     /** An empty name, a colon, and either a digit and a comma or two braces. */
     private static final int MIN_MEMBER_BYTES = 5;
 
+    /** The other 20 bits of a sort key hold the number of any member of the largest document. */
+    private static final int HASH_BITS = 11;
+
     private final byte[] json;
     private final int[] starts;
-    private final int[] parents;
     private final int[] subtreeEnds;
 
-    /** The members by parent, then name, then number. */
+    /** The parent of each member and a hash of its name, which decide most comparisons. */
+    private final int[] sortKeys;
+
+    /** The members by sort key, then name, then number. */
     private final int[] sortedMembers;
 
     private int memberCount = 1;
@@ -31,9 +36,9 @@ final class MemberIndex {
         int capacity = 1 + Math.min(countColons(json), json.length / MIN_MEMBER_BYTES);
         this.json = json;
         this.starts = new int[capacity];
-        this.parents = new int[capacity];
+        this.sortKeys = new int[capacity];
         this.subtreeEnds = new int[capacity];
-        parents[ROOT] = NOT_FOUND;
+        sortKeys[ROOT] = Integer.MIN_VALUE;
         addMembers(ROOT, objectStart);
         subtreeEnds[ROOT] = memberCount;
         this.sortedMembers = new int[memberCount];
@@ -62,14 +67,15 @@ final class MemberIndex {
             return NOT_FOUND;
         }
         if (subtreeEnds[firstChild] == subtreeEnds[parent]) {
-            return compareMember(firstChild, parent, text, memberStart) == 0 ? firstChild : NOT_FOUND;
+            return JsonText.compareNames(json, starts[firstChild], text, memberStart) == 0 ? firstChild : NOT_FOUND;
         }
+        int sortKey = computeSortKey(parent, text, memberStart);
         int found = NOT_FOUND;
         int low = 1;
         int high = memberCount;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            int comparison = compareMember(sortedMembers[middle], parent, text, memberStart);
+            int comparison = compareMember(sortedMembers[middle], sortKey, text, memberStart);
             if (comparison > 0) {
                 high = middle;
             } else {
@@ -78,6 +84,10 @@ final class MemberIndex {
             }
         }
         return found;
+    }
+
+    private static int computeSortKey(int parent, byte[] text, int memberStart) {
+        return (parent << HASH_BITS) | (JsonText.hashName(text, memberStart) & ((1 << HASH_BITS) - 1));
     }
 
     private static int countColons(byte[] json) {
@@ -94,7 +104,7 @@ final class MemberIndex {
         while (json[offset] != '}') {
             int member = memberCount++;
             starts[member] = offset;
-            parents[member] = parent;
+            sortKeys[member] = computeSortKey(parent, json, offset);
             int valueStart = JsonText.findValueStart(json, offset);
             int valueEnd =
                     json[valueStart] == '{' ? addMembers(member, valueStart) : JsonText.findValueEnd(json, valueStart);
@@ -117,14 +127,14 @@ final class MemberIndex {
         for (int left = 0, output = from; left < leftCount; output++) {
             int candidate = buffer[left];
             boolean isRightFirst =
-                    right < to && compareMember(sortedMembers[right], parents[candidate], json, starts[candidate]) < 0;
+                    right < to && compareMember(sortedMembers[right], sortKeys[candidate], json, starts[candidate]) < 0;
             sortedMembers[output] = isRightFirst ? sortedMembers[right++] : buffer[left++];
         }
     }
 
-    private int compareMember(int member, int parent, byte[] text, int memberStart) {
-        return parents[member] == parent
+    private int compareMember(int member, int sortKey, byte[] text, int memberStart) {
+        return sortKeys[member] == sortKey
                 ? JsonText.compareNames(json, starts[member], text, memberStart)
-                : Integer.compare(parents[member], parent);
+                : Integer.compare(sortKeys[member], sortKey);
     }
 }

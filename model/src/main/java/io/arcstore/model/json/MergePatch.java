@@ -114,7 +114,7 @@ final class MergePatch {
     /** A repeated name has the position of its first occurrence and the text of its last. */
     private void appendNewMembers(int parent, int objectStart) {
         for (int child = parent + 1; child < changes.getSubtreeEnd(parent); child = changes.getSubtreeEnd(child)) {
-            int change = changes.findLastChild(parent, patch, changes.getStart(child));
+            int change = matchStarts[child] > 0 ? child : changes.findLastChild(parent, patch, changes.getStart(child));
             if (matchStarts[change] <= objectStart) {
                 matchStarts[change] = APPENDED;
                 if (!isRemoval(change)) {

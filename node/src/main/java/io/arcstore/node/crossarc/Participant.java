@@ -62,26 +62,31 @@ final class Participant {
     private void prepareOnce(ArcReplica replica, Command.PrepareTransaction prepare, Consumer<Response> responder) {
         ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
         Transactions.Prepared prepared = machine.getTransactions().prepared();
+        PrepareKey key = new PrepareKey(replica.getArcId(), prepare.id(), prepare.extent());
         if (prepared != null
-                && prepared.id().equals(prepare.id())
-                && machine.getArc().extent().equals(prepare.extent())) {
+                && prepared.id().equals(key.id())
+                && machine.getArc().extent().equals(key.extent())) {
             responder.accept(new Response.VoteResult(prepared.vote()));
+        } else if (prepare.writes().isEmpty() && !pendingPrepares.containsKey(key)) {
+            responder.accept(
+                    Response.Refusal.of(ErrorCode.NOT_FOUND, "the leader of arc " + key.arcId() + " has changed"));
         } else if (prepare.writes().stream().anyMatch(machine.getDamage()::preventsApplying)) {
-            responder.accept(refusals.createDamaged(replica.getArcId()));
+            responder.accept(refusals.createDamaged(key.arcId()));
         } else {
-            PendingPrepare pending = proposeUnlessPending(replica, prepare);
+            PendingPrepare pending = proposeUnlessPending(replica, key, prepare);
+            // The callback must not retain the mutations.
             replica.await(
                     () -> pending.outcome != null,
                     context.getNanos() + VOTE_WAIT_NANOS,
                     () -> responder.accept(toResponse(
-                            replica.getArcId(),
-                            prepare.id().root(),
+                            key.arcId(),
+                            key.id().root(),
                             Objects.requireNonNullElseGet(pending.outcome, () -> describeDelay(replica)))));
         }
     }
 
-    private PendingPrepare proposeUnlessPending(ArcReplica replica, Command.PrepareTransaction prepare) {
-        PrepareKey key = new PrepareKey(replica.getArcId(), prepare.id(), prepare.extent());
+    private PendingPrepare proposeUnlessPending(
+            ArcReplica replica, PrepareKey key, Command.PrepareTransaction prepare) {
         PendingPrepare created = new PendingPrepare();
         PendingPrepare existing = pendingPrepares.putIfAbsent(key, created);
         if (existing != null) {

@@ -68,6 +68,9 @@ final class TransactionCoordinator {
 
         private final long startNanos = context.getNanos();
 
+        /** The pieces that are known to have the mutations, so that a repeated request omits them. */
+        private final Set<Extent> informedExtents = new HashSet<>();
+
         Phase(ArcReplica replica, ArcStateMachine machine, Transactions.Coordinated transaction) {
             this.replica = replica;
             this.machine = machine;
@@ -93,13 +96,24 @@ final class TransactionCoordinator {
                             .anyMatch(mutation -> piece.extent().overlaps(mutation.getInterval())))
                     .map(this::createRequest)
                     .toList();
-            router.callPieces(transaction.id().root(), requests, this::onResponses);
+            router.callPieces(transaction.id().root(), requests, responses -> {
+                informedExtents.clear();
+                for (int index = 0; index < requests.size(); index++) {
+                    if (!(responses.get(index) instanceof Response.Refusal)) {
+                        informedExtents.add(requests.get(index).extent());
+                    }
+                }
+                onResponses(responses);
+            });
         }
 
         private PieceRequest createRequest(Arc piece) {
             if (transaction.decision() != null) {
                 return new PieceRequest.FinishPiece(
                         piece.id(), piece.extent(), transaction.id(), transaction.decision());
+            }
+            if (informedExtents.contains(piece.extent())) {
+                return new PieceRequest.PreparePiece(piece.id(), piece.extent(), transaction.id(), List.of());
             }
             // The mutations of other pieces become a placeholder that the piece skips, so that indexes agree.
             Mutation placeholder =

@@ -150,7 +150,7 @@ final class Applier {
                 index <= lastIndex && (run.isEmpty() || log.getByteCount(appliedIndex, index) <= MAX_RUN_BYTES);
                 index++) {
             Entry entry = log.getEntry(index);
-            Command command = entry.command().length == 0 ? null : Command.CODEC.decode(entry.command());
+            Command command = replica.decodeCommand(index, entry);
             boolean isWrite = command instanceof Command.ApplyWrite;
             if (isWrite || run.isEmpty()) {
                 run.add(new DecodedEntry(entry, command));

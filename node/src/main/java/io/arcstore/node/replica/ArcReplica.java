@@ -158,12 +158,17 @@ public final class ArcReplica {
             context.scheduler().defer(() -> callback.accept(refusal));
             return;
         }
-        proposeEncoded(rootHash, Command.CODEC.encode(command), callback);
+        proposeEncoded(
+                rootHash,
+                Command.CODEC.encode(command),
+                command instanceof Command.BeginTransaction ? command : null,
+                callback);
     }
 
-    public void proposeEncoded(long rootHash, byte[] command, Consumer<Outcome> callback) {
+    /** A caller that holds the mutations until {@code callback} passes {@code decoded}, so that applying does not copy them. */
+    public void proposeEncoded(long rootHash, byte[] command, @Nullable Command decoded, Consumer<Outcome> callback) {
         trackLeadership();
-        proposals.add(raft.propose(rootHash, command), raft.getTerm(), callback);
+        proposals.add(raft.propose(rootHash, command), raft.getTerm(), decoded, callback);
         markDirty();
     }
 
@@ -331,6 +336,13 @@ public final class ArcReplica {
         boolean isActive = raft.tick();
         process();
         return isActive || waiters.getCount() > 0;
+    }
+
+    /** Returns the command of {@code entry}, which has {@code index}, or null if it has none. */
+    @Nullable
+    Command decodeCommand(long index, Entry entry) {
+        Command proposed = proposals.findDecoded(index, entry.term());
+        return proposed != null || entry.command().length == 0 ? proposed : Command.CODEC.decode(entry.command());
     }
 
     void onApplied(Entry entry, @Nullable Command command, Outcome outcome, List<ArcState> pieces) {

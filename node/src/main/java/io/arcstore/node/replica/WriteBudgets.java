@@ -49,8 +49,7 @@ public final class WriteBudgets {
     /** Returns whether the leader {@code replica} may propose {@code write} now. The limit of requests bounds the small ones. */
     public boolean admitWrite(ArcReplica replica, Request.Write write) {
         long byteCount = Mutation.countBytes(write.mutations());
-        return byteCount <= GUARANTEED_ARC_BYTES
-                || ((!write.isCrossArc() || canBeginLargeTransaction()) && admitEntries(replica, byteCount));
+        return byteCount <= GUARANTEED_ARC_BYTES || (hasRoomBesideTransactions() && admitEntries(replica, byteCount));
     }
 
     /** Returns whether the log of {@code replica} may grow by {@code byteCount} bytes now. */
@@ -71,7 +70,7 @@ public final class WriteBudgets {
     }
 
     /** The arcs of a transaction hold its mutations until all of them have finished it. */
-    private boolean canBeginLargeTransaction() {
+    private boolean hasRoomBesideTransactions() {
         long openBytes = replicas.stream()
                 .map(ArcReplica::findMachine)
                 .mapToLong(machine ->

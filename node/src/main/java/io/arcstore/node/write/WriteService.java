@@ -91,6 +91,7 @@ public final class WriteService {
         private int proposalCount;
 
         private byte @Nullable [] encodedCommand;
+        private @Nullable Command largeCommand;
 
         PendingWrite(ArcReplica replica, Request.Write write, Consumer<Response> responder) {
             this.replica = replica;
@@ -103,6 +104,7 @@ public final class WriteService {
             ByteSemaphore budget = replicas.getWriteBudgets().getLargeWrites();
             long heapBytes = WriteValidator.getMaxHeapBytes(write) + Mutation.countBytes(write.mutations());
             Command command = createCommand(write);
+            largeCommand = command;
             budget.acquire(
                     heapBytes,
                     () -> context.store().computeOffLoop(() -> validateAndEncode(command, rootDepths), refusal -> {
@@ -176,16 +178,14 @@ public final class WriteService {
                 groups.addCandidate(replica, this);
             } else if (machine.findSealedPut(write) != null) {
                 awaitUnsealing(machine);
+            } else if (encodedCommand != null) {
+                replica.proposeEncoded(write.root().getRootHash(), encodedCommand, largeCommand, this::onOutcome);
             } else {
-                Request.Write resolved = encodedCommand != null
-                        ? null
-                        : WriteResolver.resolveWrite(
-                                write, machine, replica.getRaft().getLog(), context.store());
+                Request.Write resolved = WriteResolver.resolveWrite(
+                        write, machine, replica.getRaft().getLog(), context.store());
                 context.counters().add(Counter.RESOLVED_WRITES, resolved == null ? 0 : 1);
-                byte[] command = encodedCommand != null
-                        ? encodedCommand
-                        : Command.CODEC.encode(createCommand(Objects.requireNonNullElse(resolved, write)));
-                replica.proposeEncoded(write.root().getRootHash(), command, this::onOutcome);
+                byte[] command = Command.CODEC.encode(createCommand(Objects.requireNonNullElse(resolved, write)));
+                replica.proposeEncoded(write.root().getRootHash(), command, null, this::onOutcome);
             }
         }
 

@@ -1,0 +1,113 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.PieceRequest;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What a node holds in memory for writes that it has logged but not applied. */
+class WriteBudgetTest extends Scenario {
+    private static final int ARC_COUNT = 12;
+    private static final int DOCUMENT_BYTES = 1 << 20;
+    private static final String LARGE_PREFIX = "{\"text\":\"" + "x".repeat(DOCUMENT_BYTES) + "\"";
+    private static final ClusterConfig CONFIG = ClusterConfig.of(3, ARC_COUNT);
+
+    WriteBudgetTest() {
+        super(CONFIG);
+    }
+
+    @Test
+    void followerThatCannotApplyBoundsTheEntriesOfAllItsArcs() {
+        long limitBytes = CONFIG.options().memory().getUnappliedLogBytes();
+        List<String> writtenRoots = LongStream.rangeClosed(1, ARC_COUNT)
+                .filter(arcId -> !"n2".equals(inspector.findLeader(arcId)))
+                .mapToObj(this::addRootInArc)
+                .toList();
+        enableUntilHealed(getDisk("n2")::setStoreHung);
+        client.setPadding(() -> DOCUMENT_BYTES);
+
+        for (int number = 0; number < 3 * limitBytes / DOCUMENT_BYTES; number++) {
+            client.put(writtenRoots.get(number % writtenRoots.size()) + "/profile", createValue(number))
+                    .awaitValue();
+        }
+
+        assertThat(inspector.listReplicas("n2").stream()
+                        .mapToLong(WriteBudgetTest::countUnappliedBytes)
+                        .sum())
+                .isBetween(limitBytes, limitBytes + 2L * DOCUMENT_BYTES);
+    }
+
+    @Test
+    void preparedPieceKeepsItsPatchInsteadOfTheResultAlsoAcrossARestart() {
+        long pieceId = createPieceWithLargeDocument();
+        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PieceRequest.FinishPiece.class));
+        patchAcrossPieces(NEW_VALUE).awaitValue();
+        awaitHeldMessage(finishes);
+        assertThat(getMachine(getReplica(pieceId)).getTransactions().countBytes())
+                .isBetween(1L, 1024L);
+
+        restartNodes(OWNERS, finishes::release);
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(LARGE_PREFIX + ",\"patched\":true}");
+    }
+
+    @Test
+    void transactionWaitsForAPieceThatIsEvaluatingAndPreparesItOnce() {
+        long pieceId = createPieceWithLargeDocument();
+        long lastIndex = getReplica(pieceId).getRaft().getLog().getLastIndex();
+        enableUntilHealed(getDisk("n2")::setStoreHung);
+
+        // The large entry of the home arc holds the budget of n2 until its store writes again.
+        Reply<Long> write = patchAcrossPieces(LARGE_PREFIX + "}");
+        cluster.runFor(3 * SECOND + 500 * MILLISECOND);
+
+        assertThat(getReplica(pieceId).isApplyingLargeEntry()).isTrue();
+        assertThat(getReplica(pieceId).getRaft().getLog().getLastIndex()).isEqualTo(lastIndex + 1);
+        healCluster();
+        assertThat(awaitErrorCode(write)).isNull();
+    }
+
+    /** Returns the id of the piece, which n2 leads. n1 leads the home arc. */
+    private long createPieceWithLargeDocument() {
+        client.setTimeout(30 * SECOND);
+        client.put(PROFILE, LARGE_PREFIX + "}").awaitValue();
+        long pieceId = splitBefore(PROFILE);
+        moveLeadership(inspector.getArc(ROOT).id(), "n1");
+        moveLeadership(pieceId, "n2");
+        return pieceId;
+    }
+
+    private void moveLeadership(long arcId, String nodeId) {
+        operator.orderLeader(arcId, nodeId).awaitValue();
+        awaitLeader(arcId, nodeId);
+    }
+
+    private Reply<Long> patchAcrossPieces(String homeDocument) {
+        return client.write(
+                List.of(Mutation.put(BILLING, homeDocument), Mutation.patch(PROFILE, "{\"patched\":true}")));
+    }
+
+    private ArcReplica getReplica(long arcId) {
+        return Objects.requireNonNull(inspector.findReplica("n2", arcId));
+    }
+
+    private static ArcStateMachine getMachine(ArcReplica replica) {
+        return Objects.requireNonNull(replica.findMachine());
+    }
+
+    private static long countUnappliedBytes(ArcReplica replica) {
+        var log = replica.getRaft().getLog();
+        return log.getByteCount(getMachine(replica).getAppliedIndex(), log.getLastIndex());
+    }
+}
