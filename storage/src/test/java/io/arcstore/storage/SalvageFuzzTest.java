@@ -46,7 +46,8 @@ class SalvageFuzzTest {
     @MethodSource("listSeeds")
     void everyAnswerIsRightOrDamagedAndARepairOfTheMarksRestoresEverything(int seed) throws IOException {
         random = new SplittableRandom(seed);
-        try (var _ = store = new ModelledStore(directory)) {
+        store = new ModelledStore(directory);
+        try (var _ = store) {
             for (int step = 0; step < STEP_COUNT; step++) {
                 runStep();
                 store.assertRightOrDamaged(drawLane(), drawInterval(), random.nextBoolean());
