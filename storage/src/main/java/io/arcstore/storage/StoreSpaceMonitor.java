@@ -17,7 +17,12 @@ final class StoreSpaceMonitor implements AutoCloseable {
     private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Well below the time after which a store counts as stalled. */
-    private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Limits the writer to 8 MB/s. */
+    private static final long BACKLOG_DELAY_NANOS_PER_BYTE = 125;
+
+    private static final long MIN_BACKLOG_GARBAGE_BYTES = 512 << 20;
 
     private final RocksDatabase database;
     private final DataDisk disk;
@@ -56,12 +61,12 @@ final class StoreSpaceMonitor implements AutoCloseable {
 
     /**
      * Blocks the writer while all memtables are full, or a flush can make room for {@code batchBytes}. Inside RocksDB it would
-     * also block the request that repeats a failed flush. It also delays the writer while the next compaction of level 0 would
-     * outgrow its share of the disk.
+     * also block the request that repeats a failed flush. It also delays the writer while compactions are far behind.
      */
     void awaitFreeMemtable(long batchBytes) throws RocksDBException {
-        long deadlineNanos = System.nanoTime() + MAX_BACKLOG_DELAY_NANOS;
-        while (isBacklogLarge && !disk.getSpace().isFull() && System.nanoTime() - deadlineNanos < 0) {
+        long deadlineNanos =
+                System.nanoTime() + Math.min(MAX_BACKLOG_DELAY_NANOS, batchBytes * BACKLOG_DELAY_NANOS_PER_BYTE);
+        while (isBacklogLarge && System.nanoTime() - deadlineNanos < 0) {
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
         long maxBytes = database.options().getMaxMemtableTotalBytes() - batchBytes;
@@ -120,9 +125,10 @@ final class StoreSpaceMonitor implements AutoCloseable {
             measuredVersion = version;
             tables = TableStatistics.measureTables(rocks);
         }
-        isBacklogLarge = tables.topLevelBytes() > disk.getTotalBytes() / 16;
-        reclaimer.reportGarbage(
-                Horizon.measureHorizon(rocks), tables.fileBytes(), tables.estimateGarbageBytes(usage.sumPublished()));
+        long garbageBytes = tables.estimateGarbageBytes(usage.sumPublished());
+        isBacklogLarge = tables.topLevelBytes() > disk.getTotalBytes() / 16
+                || (reclaimer.isBusy() && garbageBytes > Math.max(MIN_BACKLOG_GARBAGE_BYTES, tables.fileBytes() / 2));
+        reclaimer.reportGarbage(Horizon.measureHorizon(rocks), tables.fileBytes(), garbageBytes);
         long metadataBytes = rocks.getLongProperty(metadata, "rocksdb.live-sst-files-size");
         return new StoreFootprint(
                 tables.fileBytes(),
