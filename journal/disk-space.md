@@ -1,0 +1,71 @@
+# Full disks, and space after deletes
+
+On commit 95c767b a filling disk stopped nodes, deletes then freed nothing, steady deletes took ten times the size of the data, and
+nothing bounded how long deleted text stayed in the table files.
+
+All figures are single runs on a virtual machine whose 32 cores had a load average of 25 to 200, so sizes mean more than times. The documents are
+random Base64, which LZ4 cannot compress, written through the gateway by eight connections as fast as they were accepted.
+
+## Causes
+
+| Symptom | Cause |
+|---|---|
+| On 1,240 MiB, a node died with 640 MB of documents | A compaction of level 0 rewrites the whole level below it, and no option limits that. With sizes derived from memory, that level was the whole store: 525 MiB of tables became 1,004 MiB. A flush then failed, and every failed write was fatal. |
+| `RocksDBException: Undefined` | After one compaction has failed for lack of space, RocksDB refuses later ones with `Status::CompactionTooLarge`, for which the Java binding has no code. Our manual compaction after the deletes got it, and treated it as fatal. Four flushes of 10 MB on a 60 MiB tmpfs and one `compactRange` reproduce it. |
+| No space was freed after a restart | The peak size of each arc and the due ranges were only in memory. |
+| 0.6 GB of data took 6.8 GB | Compactions have the lowest CPU priority, and RocksDB slows writes only at 20 files in level 0, of up to 256 MiB each. |
+
+The last one took five attempts. We first suspected the log and the temporary copy of a compaction. They explain 1.8 to 2.5 GB, in four
+workloads. The rest appears only when the node has no idle CPU:
+
+| One 8g node pinned to one core, 0.6 GB, replacing its oldest root for 100 s | Tables every 15 s, MiB | Peak of the directory | Roots replaced |
+|---|---|---|---|
+| 95c767b | 1,059, 1,725, 2,396, 3,355, 4,371, 4,878 | 6,784 MiB | 1,632 |
+| Now, at the same time | 1,161, 2,087, 1,188, 2,408, 2,042, 1,852 | 3,388 MiB | 1,728 |
+
+Unpinned, the new code gains nothing: its peaks were 2,523 and 3,084 MiB against 2,367. The peak is twice the data, one more copy during a compaction, and the log.
+
+## The design
+
+1. **Sizes follow the disk.** A memtable and a log segment are at most 1/256 of it, a table file 1/1,024, a compaction 1/64. From 100 GiB nothing changes.
+2. **The reserve is measured**: the memtables, level 0 and the level below it, and two more compactions. It never exceeds what the store holds by much, so an
+   empty node on a nearly full disk still works.
+3. **No write fails for lack of space.** It releases ballast or waits. Only an import cannot be continued, so its snapshot is declined.
+4. **Garbage is measured, not remembered**: the raw bytes in the table properties, less the exact usage of the arcs.
+5. **Erasure is a full compaction** with a stored time. We did not try RocksDB's `ttl` and `periodic_compaction_seconds`: they move a tombstone one level
+   per period, and rewrite an unchanged store forever.
+
+## What failed on the way
+
+- **Smaller memtables alone** did not bound the compaction of level 0. The level below it grew to about a third of the disk, and the first refusal came at 532 and 587 MB of
+  documents. Slowing the writer beyond 1/16 of the disk moved it to 946 MB.
+- **Releasing all temporary space when a compaction is due.** A program that filled the disk at that moment took all of it. The compaction failed 210 times, and deleting half
+  of the data freed nothing in 90 s. Now a busy store keeps only 32 MiB free.
+- **A follower that returned to a backlog** wrote 36 MiB of log on a 128 MiB disk within a second, and then could neither flush nor compact. The leader's view of
+  its disk is a heartbeat too old, so trimming the log there was not enough. The follower now drops large appends that are already committed.
+- With `paranoid_checks` off, RocksDB repeats a failed compaction but, by its source, not a failed flush, and a writer stalled inside RocksDB blocks the request for another. So the writer
+  stalls in Java.
+- By reading: a full node refused every snapshot, so it could never learn of deletes that it had missed.
+
+## Results
+
+Each run fills the disk until it refuses writes for 5 s, kills and restarts all nodes, deletes every second root and kills them again at once. Then another program
+takes every free byte under write load and again before a restart, and half of the remaining roots are deleted. No node exited, and every delete and sampled read succeeded.
+
+| File system | Nodes | Documents when full, MB | Writes resume after the restart | And on the disk that the other program filled |
+|---|---|---|---|---|
+| 1,240 MiB tmpfs | 1 | 1,092 | 0.2 s | 2.5 s |
+| 1,240 MiB ext4 each | 3 | 619 | 0.4 s | 18 s |
+| 11 GiB tmpfs | 1 | 9,697 | 0.2 s | 18 s |
+| One 11 GiB ext4 for all | 3 | 1,549 | 0.7 s | 30 s |
+
+In both runs with three nodes compactions were far behind when the filling ended, so more would have fitted later. The runs with one node
+preceded the rule that a full disk stays full for 2 s.
+
+A program that takes every byte as soon as it is freed defeats any ballast. Reads and 108 deletes still succeeded, but freed nothing. A restarted node waited without
+serving, and accepted writes 3.5 s after that program's file was deleted.
+
+## The planner
+
+Each node reports a capacity: the logical size at which it would be full. Free space would be the wrong input, because it lags a move by a compaction, and a share of the
+disk would condemn a node with little data on a large, shared disk. The capacity stays about the same when data moves or garbage accumulates, so fixed bands of 80, 85 and 90% need no memory of earlier plans.
