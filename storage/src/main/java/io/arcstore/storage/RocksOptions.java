@@ -40,6 +40,8 @@ final class RocksOptions implements AutoCloseable {
     private static final int MAX_COMPACTION_COUNT = 3;
     /** A cursor, a lookup or a compaction holds blocks outside the budget, each of which can be a whole document. */
     private static final long BUDGET_BYTES_PER_THREAD = 64 << 20;
+
+    private static final long BUDGET_BYTES_PER_TOP_LEVEL_FILE = 10 << 20;
     /** The size of level 0 at which it is compacted, and the largest target size of the level below it. */
     private static final int MEMTABLES_PER_TOP_LEVEL = 4;
     /** Every read examines the range tombstones of the memtable. */
@@ -81,7 +83,7 @@ final class RocksOptions implements AutoCloseable {
 
     /** Returns the number of files in level 0 at which writes of large documents wait for its compaction. */
     long getMaxTopLevelFileCount() {
-        return MEMTABLES_PER_TOP_LEVEL + memoryBudgetBytes / BUDGET_BYTES_PER_THREAD;
+        return Math.max(MEMTABLES_PER_TOP_LEVEL, memoryBudgetBytes / BUDGET_BYTES_PER_TOP_LEVEL_FILE);
     }
 
     /** Returns the limit of all memtables together. One batch can make a memtable several times its nominal size. */
@@ -91,7 +93,10 @@ final class RocksOptions implements AutoCloseable {
 
     DBOptions createDatabaseOptions(boolean isCreationAllowed) {
         // A compaction that shares a core with the event loop would otherwise take half of it.
-        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+        // Without memory for a backlog in level 0, the writer waits for compactions, so they keep their priority.
+        if (getMaxTopLevelFileCount() > 2 * MEMTABLES_PER_TOP_LEVEL) {
+            Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+        }
         return registerObject(new DBOptions())
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)

@@ -170,8 +170,13 @@ final class StoreWriter implements AutoCloseable {
             spaceMonitor.awaitTopLevelCompaction();
         }
         long batchBytes = documentBytes.getSum();
-        spaceMonitor.awaitFreeMemtable(batchBytes);
         boolean isOversized = batchBytes > database.options().getMaxMemtableTotalBytes() / 16;
+        if (isOversized) {
+            // RocksDB starts to flush a full memtable only at the next write, so this empty one makes the wait
+            // effective.
+            database.writeBatch(writeBatch);
+        }
+        spaceMonitor.awaitFreeMemtable(batchBytes);
         if (isOversized) {
             replaceWriteBatch(Math.toIntExact(2 * batchBytes));
         }
