@@ -22,7 +22,8 @@ We guessed that the 49 s came from reading entries again. A profile had 1,656 sa
 ## Purges
 
 A reused segment keeps old text beyond its write offset. Zeroing released segments would double the writes, and never reusing them makes syncs change file
-metadata. So checkpoints by size reuse the files, and those by time delete them.
+metadata. So checkpoints by size reuse the files, and those by time delete them. After 7,452 small overwrites, an owner had 34 MiB of log, and
+24 KiB without their text 36 s later.
 
 A checkpoint at a stop would drop the entries that a node which stopped a moment earlier lacks, and that node would need a snapshot of every arc. So that
 checkpoint logs them again.

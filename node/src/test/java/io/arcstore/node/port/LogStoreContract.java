@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,6 +80,16 @@ public abstract class LogStoreContract extends StoreContract<LogStore> {
         records.reversed()
                 .forEach(
                         (address, record) -> assertThat(log.readRecord(address)).isEqualTo(record));
+    }
+
+    @Test
+    void temporaryFilesStartWithZerosAndShareNothing() {
+        restartAndReplay();
+        LongBuffer first = log.mapTemporaryFile(10_001).put(10_000, 7);
+        LongBuffer second = log.mapTemporaryFile(10_001);
+
+        assertThat(second).isEqualTo(LongBuffer.allocate(10_001));
+        assertThat(first.get(10_000)).isEqualTo(7);
     }
 
     protected final List<String> restartAndReplay() {
