@@ -49,4 +49,13 @@ The root cache could still hold a lost document and decide a condition different
 - A suspended replica whose arc had moved away was never deleted, since deletion waited for it to apply its log (3 of 2,000 seeds). Fixed.
 - By reading: a lagging replica deleted its documents at the first chunk of a snapshot, before it could know that the source was readable. It now keeps them until the last chunk.
 
-Left as it is: a replica that adopts a state from after a split drops the documents of the new arcs, and gets them by snapshot. If two of three owners do that in the same 100 ms, the third has the only copy until then.
+## Splits
+
+A replica that adopts a state from after a split drops the documents of the new arcs. We guessed that two owners doing so at once was too rare to matter. In 30,000 seeds, 10 with damage failed, and at least five of those
+ended with one damaged copy of a new arc and two empty ones.
+
+- Peers could retain a snapshot from just before each split. But a salvage invalidates snapshots, and these peers are damaged too. Not built.
+- Chosen: the leader logs a split only after a majority has applied everything before it, and has read what the split needs (`SplitBarrier`). With damage forced into every seed that has faults, 1 of 4,000 then failed.
+
+In that seed two owners were suspended, and the third had damage that neither could supply. The simulator had let latent damage destroy documents that were written after it, which no disk does, and now spares them.
+The case remains possible if a block rots within the suspension of both other owners.

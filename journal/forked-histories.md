@@ -30,5 +30,5 @@ A loser gives up its data only after the winner's controller has confirmed a quo
 - We compared a client's epoch with the cached topology. After an ordinary power cut the cache is often one epoch behind the controller's log, and 47 of 400 seeds never recovered. The comparison now uses the log.
 - One round of the survey missed a client that reported 300 ms later, while the round waited for the paused members. There are now two.
 - We expected the two sides to meet by themselves. Idle nodes that share no arc exchange nothing, so they ran side by side for 120 simulated seconds. The controller now sends a frame to each silent member every 10 s.
-  It does not contact removed members, whose addresses may belong to others by then.
+  That missed removed members: an independent check still found both sides serving after 45 s. They are now contacted if they are configured seeds; any other address may belong to a stranger by then.
 - The changed timing exposed an old bug: a follower that was once slow was never pinged again, so the client stayed at two round trips per read (8.0 ms instead of 3.8 in the simulator).

@@ -2,7 +2,9 @@ package io.arcstore.model;
 
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,17 @@ public record ClusterState(
                 version,
                 Stream.concat(recoveries.stream(), Stream.of(recovery)).toList(),
                 removedAddresses);
+    }
+
+    /** Returns the addresses of the removed members by their ids, except for those that a member has taken over. */
+    public Map<String, String> mapRemovedAddresses() {
+        Map<String, String> addresses = new LinkedHashMap<>();
+        int firstIndex = removedNodeIds.size() - removedAddresses.size();
+        for (int index = 0; index < removedAddresses.size(); index++) {
+            addresses.put(removedNodeIds.get(firstIndex + index), removedAddresses.get(index));
+        }
+        addresses.values().removeAll(members.stream().map(Member::address).toList());
+        return addresses;
     }
 
     public boolean isDraining() {

@@ -1,6 +1,7 @@
 package io.arcstore.node;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.controller.ControllerHost;
@@ -446,6 +447,11 @@ public final class Node implements NodeEndpoint {
         @Override
         public void onComparisonBegun(ArcStateMachine machine) {
             repair.onComparisonBegun(machine);
+        }
+
+        @Override
+        public void confirmSplit(ArcReplica leader, Split split, Consumer<Boolean> callback) {
+            repair.confirmSplit(leader, split, callback);
         }
     }
 }

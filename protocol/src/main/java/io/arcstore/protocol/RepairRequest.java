@@ -2,6 +2,7 @@ package io.arcstore.protocol;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.Split;
 import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
@@ -34,6 +35,11 @@ public sealed interface RepairRequest extends Request {
             long term,
             Position start,
             @Nullable Position end) implements RepairRequest {}
+
+    /** Is answered with {@link Response.Done} once the receiver has applied the entry {@code index}, and can read what {@code split} needs. */
+    @Tag(1303)
+    @Since(4)
+    record ConfirmSplit(long arcId, long index, long term, Split split) implements RepairRequest {}
 
     /** Tells a replica that its documents in {@code interval}, or for null its state, differ from those of a majority. */
     @Tag(1302)

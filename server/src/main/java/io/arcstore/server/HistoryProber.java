@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ final class HistoryProber implements AutoCloseable {
     void start(Node node) {
         node.getHistoryGuard().setRivalListener(rival -> confirmRival(node, rival));
         Topology stored = node.getTopology();
+        watchRemovedSeeds(node);
         if (stored == null) {
             return;
         }
@@ -62,6 +64,14 @@ final class HistoryProber implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+    }
+
+    /** No other traffic reaches a removed node, which may run a fork on an old disk. Only configured addresses are contacted. */
+    private void watchRemovedSeeds(Node node) {
+        loop.schedule(TimeUnit.MILLISECONDS.toNanos(MAX_RETRY_MILLIS), () -> watchRemovedSeeds(node));
+        if (node.getTopology() != null) {
+            node.getHistoryGuard().contactRemovedMembers(configuration.seeds());
+        }
     }
 
     /** A history without a live controller may be that of a single old node, and must not replace the data of a cluster. */

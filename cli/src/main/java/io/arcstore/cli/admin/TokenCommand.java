@@ -94,7 +94,11 @@ public final class TokenCommand {
     @Command(name = "list", description = "List the tokens that are in force, except the root token.")
     static final class ListTokens extends Subcommand {
         @Override
-        int runCommand(ArcstoreClient client) {
+        int runCommand(ArcstoreClient client) throws IOException {
+            // Any other token gets a topology without tokens, which would look like an empty list.
+            client.resolveTokenAsync(cluster.toClientOptions().token(), 0)
+                    .join()
+                    .requireRole(Role.ADMIN);
             List<AccessToken> tokens = fetchTokens(client);
             Table table = new Table("NAME", "ROLE", "PREFIXES");
             tokens.forEach(token -> table.addRow(

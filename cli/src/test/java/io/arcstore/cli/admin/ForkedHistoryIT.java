@@ -99,9 +99,6 @@ class ForkedHistoryIT {
             assertUnavailable(forked);
 
             signalNodes(NEW_NODES, "CONT");
-            signalNodes(List.of(7), "TERM");
-            processes.get(7).onExit().join();
-            startNodes(List.of(7), "copy", List.of(1, 4));
 
             TestCluster.waitUntil(
                     "the nodes of the fork exit, since the valid history has removed them",

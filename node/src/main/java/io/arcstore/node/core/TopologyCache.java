@@ -121,5 +121,6 @@ public final class TopologyCache {
 
     private void publishAddresses() {
         get().getCluster().members().forEach(member -> transport.setAddress(member.id(), member.address()));
+        get().getCluster().mapRemovedAddresses().forEach(transport::setAddress);
     }
 }

@@ -2,6 +2,7 @@ package io.arcstore.node.repair;
 
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
+import io.arcstore.model.Split;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.replica.ArcReplica;
@@ -22,6 +23,7 @@ public final class RepairService {
     private final DamageRepairer repairer;
     private final StateTransfer stateTransfer;
     private final Scrubber scrubber;
+    private final SplitBarrier splitBarrier;
 
     public RepairService(NodeContext context, ReplicaSet replicas, SnapshotReceiver snapshotReceiver) {
         this.context = context;
@@ -31,6 +33,7 @@ public final class RepairService {
         this.repairer = new DamageRepairer(context, replicas);
         this.stateTransfer = new StateTransfer(context, replicas, snapshotReceiver);
         this.scrubber = new Scrubber(context, replicas);
+        this.splitBarrier = new SplitBarrier(context, replicas);
     }
 
     public void runMaintenance() {
@@ -45,10 +48,15 @@ public final class RepairService {
         checksumSource.captureState(machine);
     }
 
+    public void confirmSplit(ArcReplica leader, Split split, Consumer<Boolean> callback) {
+        splitBarrier.confirmMajority(leader, split, callback);
+    }
+
     public void onPeerRequest(RepairRequest request, Consumer<Response> responder) {
         switch (request) {
             case RepairRequest.ReadIntervals read -> intervalSource.onRequest(read, responder);
             case RepairRequest.ComputeChecksum compute -> checksumSource.onRequest(compute, responder);
+            case RepairRequest.ConfirmSplit confirm -> splitBarrier.onRequest(confirm, responder);
             case RepairRequest.ReportDivergence report -> {
                 markDivergence(report);
                 responder.accept(new Response.Done());

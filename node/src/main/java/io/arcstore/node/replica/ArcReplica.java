@@ -42,6 +42,7 @@ public final class ArcReplica {
     private static final long MAX_UNAPPLIED_BYTES = 24 << 20;
 
     private static final int MAX_WAITERS = 4096;
+    private static final long SPLIT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SUSPENSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final long arcId;
@@ -69,6 +70,7 @@ public final class ArcReplica {
 
     private boolean wasEstablishedLeader;
     private boolean isOrderProposed;
+    private boolean isConfirmingSplit;
     private boolean isClosed;
     private long readCount;
     boolean isDirty;
@@ -129,6 +131,11 @@ public final class ArcReplica {
         return waiters.getCount() >= MAX_WAITERS
                 || (machine != null
                         && log.getByteCount(machine.getAppliedIndex(), log.getLastIndex()) > MAX_UNAPPLIED_BYTES);
+    }
+
+    /** Returns whether writes that read documents must wait, because one of them could suspend a replica just before a split. */
+    public boolean isConfirmingSplit() {
+        return isConfirmingSplit;
     }
 
     public Integrity getIntegrity() {
@@ -420,23 +427,37 @@ public final class ArcReplica {
 
     /** Proposes the fence or the split that the topology asks for, one at a time. */
     private void proposePendingOrder(ArcStateMachine current) {
-        if (placement == null
-                || isOrderProposed
-                || !raft.isEstablishedLeader()
-                || !raft.canPropose()
-                || current.getTransactions().isOpen()) {
+        if (placement == null || isOrderProposed || !canChangePlacement()) {
             return;
         }
         Split split = placement.split();
-        Command order;
         if (placement.isFencePending(current.getArc())) {
-            order = new Command.SetFence(placement.desiredFence());
+            isOrderProposed = true;
+            propose(Entry.ALL_KEYS, new Command.SetFence(placement.desiredFence()), _ -> isOrderProposed = false);
         } else if (split != null && split.epoch() > current.getArc().splitEpoch()) {
-            order = new Command.SplitArc(split, raft.getSelf());
-        } else {
-            return;
+            isOrderProposed = true;
+            isConfirmingSplit = true;
+            replicas.getEnvironment().confirmSplit(this, split, isConfirmed -> proposeSplit(split, isConfirmed));
         }
-        isOrderProposed = true;
-        propose(Entry.ALL_KEYS, order, outcome -> isOrderProposed = false);
+    }
+
+    private void proposeSplit(Split split, boolean isConfirmed) {
+        isConfirmingSplit = false;
+        markDirty();
+        if (isConfirmed && canChangePlacement()) {
+            propose(Entry.ALL_KEYS, new Command.SplitArc(split, raft.getSelf()), _ -> isOrderProposed = false);
+        } else {
+            context.scheduler().schedule(isConfirmed ? 0 : SPLIT_RETRY_NANOS, () -> {
+                isOrderProposed = false;
+                markDirty();
+            });
+        }
+    }
+
+    private boolean canChangePlacement() {
+        return machine != null
+                && raft.isEstablishedLeader()
+                && raft.canPropose()
+                && !machine.getTransactions().isOpen();
     }
 }

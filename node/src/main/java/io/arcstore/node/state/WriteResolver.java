@@ -77,7 +77,7 @@ public final class WriteResolver {
                 effects);
     }
 
-    private static boolean readsDocuments(Request.Write write) {
+    public static boolean readsDocuments(Request.Write write) {
         for (int index = 0; index < write.mutations().size(); index++) {
             if (WorkingSet.readsDocument(write.mutations().get(index))) {
                 return true;

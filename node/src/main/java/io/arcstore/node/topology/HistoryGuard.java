@@ -64,6 +64,18 @@ public final class HistoryGuard {
         silentSeeds = addresses;
     }
 
+    /** On an owner of the controller, sends a frame to each removed member among {@code seeds}. One that runs a fork learns that from it. */
+    public void contactRemovedMembers(List<String> seeds) {
+        Topology own = context.topology().get();
+        if (own.getPlacement(Arc.CONTROLLER_ID).arc().owners().contains(context.nodeId())) {
+            own.getCluster().mapRemovedAddresses().forEach((nodeId, address) -> {
+                if (seeds.contains(address)) {
+                    context.outbox().send(nodeId, new PeerMessage.TopologyQuery(own.getEpoch()));
+                }
+            });
+        }
+    }
+
     public boolean isSuperseded() {
         return rivalHistory != null;
     }

@@ -97,9 +97,9 @@ final class PeerTransport implements Transport {
             (isBulk(message) ? bulkMessages : others).add(message);
         }
         if (!others.isEmpty()) {
-            getLink(peerId, false).send(replaceMessages(frame, others));
+            getLink(peerId, false).send(frame.withMessages(others));
         }
-        getLink(peerId, true).send(replaceMessages(frame, bulkMessages));
+        getLink(peerId, true).send(frame.withMessages(bulkMessages));
     }
 
     @Override
@@ -236,9 +236,5 @@ final class PeerTransport implements Transport {
             }
         }
         return false;
-    }
-
-    private static PeerFrame replaceMessages(PeerFrame frame, List<PeerMessage> messages) {
-        return frame.withMessages(messages);
     }
 }

@@ -3,6 +3,7 @@ package io.arcstore.verification.simulation.environment;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Stripe;
@@ -78,6 +79,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
                 trackedArcs.remove(untrack.arcId());
             } else if (operation instanceof StoreOperation.PutDocument put) {
                 documentBytes += put.document().json().length;
+                excludeFromLatentDamage(put);
             }
         }
         versions.add(new Version(List.copyOf(batch), documents));
@@ -221,6 +223,19 @@ public final class SimulatedDocumentStore implements DocumentStore {
             }
         }
         return content;
+    }
+
+    /** A document that is written after the damage goes to another file. */
+    private void excludeFromLatentDamage(StoreOperation.PutDocument put) {
+        for (MarkDamaged mark : List.copyOf(latentDamage)) {
+            if (mark.lane() == put.lane()
+                    && mark.interval().contains(put.document().position())) {
+                IntervalSet remainder = IntervalSet.copyOf(List.of(mark.interval()));
+                remainder.remove(Interval.ofDocument(put.document().position()));
+                latentDamage.remove(mark);
+                remainder.toList().forEach(part -> latentDamage.add(new MarkDamaged(mark.lane(), part)));
+            }
+        }
     }
 
     private StoreView addLatentDamage(DocumentTable documents) {

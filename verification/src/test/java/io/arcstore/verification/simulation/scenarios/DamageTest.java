@@ -38,8 +38,9 @@ class DamageTest extends Scenario {
     void storeOrders() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         IntStream.range(0, ORDER_COUNT)
-                .forEach(
-                        index -> client.put(getOrder(index), createValue(index)).awaitValue());
+                .forEach(index -> client.put(getOrder(index), createValue(index))
+                        .awaitValue()); // Until the store has written them, a read finds the documents in memory.
+        cluster.runFor(2 * SECOND);
         checker.awaitIdle();
     }
 
@@ -254,7 +255,7 @@ class DamageTest extends Scenario {
 
     private Response callNode(String nodeId, Request request) {
         List<Response> responses = new ArrayList<>();
-        client.getProcess().getRouter().callNode(nodeId, request, 60 * SECOND, responses::add);
+        cluster.createClient().getProcess().getRouter().callNode(nodeId, request, 60 * SECOND, responses::add);
         cluster.waitUntil(nodeId + " answers", () -> !responses.isEmpty());
         return responses.getFirst().requireType(Response.class);
     }
