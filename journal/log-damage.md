@@ -31,6 +31,7 @@ A recovery stops if the unverified owners are a majority.
 
 - An empty replica counts as unverified, since it may be an emptied disk. In 3 of 2,000 seeds that stopped an arc which had lost nothing: the replica had skipped
   a split by a snapshot, or had discarded its state for one. The second kind now keeps the end of its old log. For the first we chose the operator's command over a silent loss.
+- Learners with lost entries first counted too, which stopped an arc needlessly in seed 5175.
 - A log whose end is zeroed looks like an old copy. The restart watermark shows both, but treating them as a loss would stop an arc with two old disks and
   one current one. It counts as a loss only with a replication factor of 1.
 - The entries after a gap are not used. Damage beyond parity to one arc on every owner therefore loses the writes after the last gap.

@@ -33,5 +33,7 @@ We did not measure the two apart.
 | Drop a parent's log before its split is durable | 10,234 | 16 | 23 |
 | Delete a replica by a stale topology | 75,714 | 11 | 36 |
 
-The monitor needed two exemptions, for 4 of 3,000 seeds. A new child acknowledges the index of its split, which is its parent's entry. And a damaged parent that is repaired
-past an unreplayed split never recreates its children, which must then report their loss.
+The first monitor was too strict, in 4 of 3,000 seeds and then 3 of 30,000. It now exempts:
+
+- a child that acknowledges the index of its split, or votes in a term near that of the split, which belong to its parent;
+- the children of a damaged parent that is repaired past an unreplayed split, and a replica that has discarded its state for a snapshot. These must report their loss.

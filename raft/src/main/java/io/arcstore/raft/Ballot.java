@@ -1,5 +1,6 @@
 package io.arcstore.raft;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,15 +41,17 @@ final class Ballot {
         }
     }
 
-    /** Returns whether a voter has lost entries, and a majority without any whole log can have committed one of them. */
+    /**
+     * Returns whether a member has lost entries, and a majority without any whole log can have committed one of them. Learners
+     * do not count: the entry that made one a member would have needed such a majority too.
+     */
     boolean mayHaveLostCommit(Membership membership) {
         Set<String> unverifiedNodes = new LinkedHashSet<>(membership.getNodeIds());
         unverifiedNodes.removeAll(nodesWithWholeLog);
-        unverifiedNodes.addAll(nodesWithLostEntries);
         int setSize = membership.isJoint()
                 ? Math.min(membership.voters().size(), membership.outgoing().size())
                 : membership.voters().size();
-        return !nodesWithLostEntries.isEmpty() && unverifiedNodes.size() > setSize / 2;
+        return !Collections.disjoint(nodesWithLostEntries, unverifiedNodes) && unverifiedNodes.size() > setSize / 2;
     }
 
     int getVoteCount() {

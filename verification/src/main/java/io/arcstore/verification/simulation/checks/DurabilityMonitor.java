@@ -29,6 +29,7 @@ final class DurabilityMonitor {
     private static final class Promise {
         long index;
         long term;
+        boolean hasRequestedSnapshot;
 
         /** A topology before this epoch does not release the node from the promise. */
         long epoch;
@@ -55,7 +56,9 @@ final class DurabilityMonitor {
             }
         } else if (envelope.message() instanceof PeerMessage.SnapshotRequest request) {
             // The snapshot replaces the entries, and a crash may come between their deletion and its installation.
-            getPromise(envelope.senderId(), request.arcId()).index = 0;
+            Promise promise = getPromise(envelope.senderId(), request.arcId());
+            promise.index = 0;
+            promise.hasRequestedSnapshot = true;
         }
     }
 
@@ -65,7 +68,9 @@ final class DurabilityMonitor {
         // A damaged parent that is repaired past an unreplayed split cannot recreate its children. They must report the
         // loss.
         boolean hasDamage = cluster.getEnvironment().coverage().getCount("fault_damaged_interval") > 0;
-        if (Math.max(log.getLastIndex(), hasDamage ? log.getLostEnd().index() : 0) < promise.index) {
+        long reportedIndex =
+                hasDamage || promise.hasRequestedSnapshot ? log.getLostEnd().index() : 0;
+        if (Math.max(log.getLastIndex(), reportedIndex) < promise.index) {
             throw new AssertionError(nodeId + " has lost the acknowledged entry " + promise.index + " of arc "
                     + replica.getArcId() + "; its log ends at " + log.getLastIndex());
         }
@@ -79,7 +84,10 @@ final class DurabilityMonitor {
         } else if (message instanceof RaftMessage.VoteReply reply
                 && reply.isGranted()
                 && voteRounds.contains(reply.round())) {
-            promise.term = reply.term();
+            // A term near that of the last entry may come from an unsynced split. Every candidate has that term.
+            if (reply.term() - log.getLastTerm() > MAX_UNSTORED_TERMS) {
+                promise.term = reply.term();
+            }
         } else if (message instanceof RaftMessage.AppendAccepted accepted
                 && membership != null
                 && accepted.matchIndex() > getFirstIndex(replica)

@@ -178,8 +178,7 @@ enum PlantedBug implements Runnable {
             case DELETE_BY_STALE_TOPOLOGY ->
                 runScript(new RegressionTest(), RegressionTest::delayedEpochDoesNotDeleteAReplicaThatHasMovedBack);
             case DESTROY_BEFORE_FLUSH ->
-                runScript(
-                        new RegressionTest(), RegressionTest::voteOfAnEmptyReplicaDoesNotLoseThePiecesOfItsPredecessor);
+                runScript(new RegressionTest(), RegressionTest::piecesSurviveTheUnflushedDestructionOfTheirParent);
             case FORGET_TERM_OF_EMPTY_REPLICA ->
                 runScript(
                         new EmptyReplicaTermTest(), EmptyReplicaTermTest::emptyReplicaKeepsItsStoredTermAcrossARestart);

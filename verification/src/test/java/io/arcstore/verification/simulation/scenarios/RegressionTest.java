@@ -120,7 +120,15 @@ class RegressionTest extends Scenario {
     @Test
     void delayedEpochDoesNotDeleteAReplicaThatHasMovedBack() {
         MessageHold epochs = holdMessagesTo("n3", PeerMessage.TopologyUpdate.class);
+        // The reply to a call can carry a topology too.
+        holdMessagesTo("n3", PeerMessage.CallReply.class);
         moveArc(ARC_ID, List.of("n1", "n2", "n4"));
+        long unplacedEpoch = cluster.getTopology().getEpoch();
+        cluster.waitUntil(
+                "an epoch without n3 is held",
+                () -> epochs.getHeldMessages().stream()
+                        .anyMatch(envelope -> envelope.message() instanceof PeerMessage.TopologyUpdate update
+                                && update.delta().epoch() >= unplacedEpoch));
         moveArc(ARC_ID, OWNERS);
         holdMessagesTo("n2", RaftMessage.Append.class);
         client.put(PROFILE, NEW_VALUE).awaitValue();
@@ -156,6 +164,25 @@ class RegressionTest extends Scenario {
         assertThat(client.write(List.of(Mutation.patch(PROFILE, NEW_VALUE)))
                         .awaitCompletion()
                         .findErrorCode())
+                .as("the error of the piece")
+                .isNull();
+    }
+
+    @Test
+    void piecesSurviveTheUnflushedDestructionOfTheirParent() {
+        OWNERS.forEach(nodeId -> getDisk(nodeId).setStoreHung(true));
+        splitBefore(PROFILE);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        moveArc(ARC_ID, OTHER_NODES);
+        cluster.waitUntil(
+                "the former owners have deleted the arc",
+                () -> OWNERS.stream().allMatch(nodeId -> getCounter(nodeId, "replicas_deleted") > 0));
+        cluster.runFor(SECOND);
+
+        OWNERS.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
+        restartNodes(OWNERS);
+
+        assertThat(awaitErrorCode(client.get(PROFILE)))
                 .as("the error of the piece")
                 .isNull();
     }
