@@ -3,6 +3,7 @@ package io.arcstore.verification.faults;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.limits.Padding;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,9 @@ import java.util.function.BooleanSupplier;
 final class FullDiskCheck {
     /** A quarter of a volume, which exceeds the reserve of a node. */
     private static final long INITIAL_FREE_BYTES = 310L << 20;
+
+    /** The deletes of the workload and the background work of the nodes need space for this long. */
+    private static final Duration MIN_FULL_DURATION = Duration.ofSeconds(15);
 
     private final Workload workload;
     private final Findings findings;
@@ -29,7 +33,7 @@ final class FullDiskCheck {
                 .toList();
     }
 
-    /** Returns once a write has been refused with DISK_FULL. */
+    /** Returns {@link #MIN_FULL_DURATION} after a write was refused with DISK_FULL. */
     void fillDisks(Fault fault) {
         findings.recordFault(fault, nodeIds);
         if (fault == Fault.DISK_FILLED_BY_WRITES) {
@@ -42,6 +46,7 @@ final class FullDiskCheck {
             });
         }
         findings.logEvent("DISK_FULL after " + largeRoots.size() + " large documents");
+        Waits.sleep(MIN_FULL_DURATION);
     }
 
     /** Requires a read and a delete on each active root. The cluster has no other fault. */
