@@ -135,3 +135,43 @@ either. Run separately and unchanged, it passed in 54 s on 16 cores and in 158 s
 ## After the tree of members
 
 One default run on 6885d86, with seed 21 and six cores, passed every check: 23 rounds and 1,542,410 operations. No run of an hour was repeated on this code.
+
+## Damage, full disks and maximum-size calls (P9)
+
+Release 0.1.0 passed 31 million operations here, and still lost most documents when one bit flipped on each of three nodes. The harness damaged one node per
+round and then erased it, no disk could fill, and its largest document had 2 KB.
+
+**Damage on every owner must leave an intact copy of each document**, or a loss proves nothing.
+
+| Option | Result |
+|---|---|
+| Random offsets on all three owners | Not built. Three flips can hit the same document, and the harness could not tell. |
+| Read each table's index to find the keys of a block | Not built. It ties the harness to RocksDB. |
+| Random offsets on two owners | Chosen. It also reaches indexes, footers and metadata. |
+| Store one document of 32 KiB of random text per owner, and search the files for it | Chosen for all three owners. LZ4 copies such text literally. An entropy coder would hide it, and the round then fails instead of passing without damage. |
+
+Wrong guess: that a clean stop flushes the tables. It does not; the checkpoint after a start does. The first version found no file and said so.
+
+**Full disks** are ext4 images on loop devices, with a filler from `fallocate`. tmpfs would have used memory for the filler, and has no delayed allocation.
+The first version could free the space within two seconds of the first refusal, so disks now stay full for 15 s.
+
+**Maximum-size calls** are shared with the simulator. A history holds the name of a document's padding, not its 4 MiB. A reply may end early only
+if it has a cursor and at least 11 MiB, and then it claims nothing about later documents.
+
+| Fault | Release 0.1.0 |
+|---|---|
+| `damage_all_tables`, `damage_all_logs` | The arcs of the three owners were unavailable until the run ended |
+| `damage_running_nodes`, `damage_stopped_nodes` | Five quarantines in four rounds; the third owner rebuilt them, and no answer was wrong |
+| `disk_filled_by_writes`, `disk_filled_externally` | The node exited with `No space left on device` |
+| `maximum_requests` | Three of five nodes exited with `OutOfMemoryError` |
+
+The second row would have passed, so a quarantine in such a round is now a violation. Findings while the fixes were written:
+
+7. **A copy was made from a damaged table.** A node was killed between a flush and the copy of the new metadata table, one bit flipped, and the next start
+   copied the damage and quarantined the stores. The copy is now synced before the manifest names the table.
+8. **Nodes exited at the last free byte**, a second after they had begun to refuse growth, while only the document store waited for space.
+9. **A kill no longer tested the recovery of a distrusted disk**, once a restarted process could prove its disk current from shared memory.
+   Each round now deletes that memory on none, half or all of the nodes.
+
+In the simulator, the full-disk fault did reach followers, but one node at a time, and a restart cleared it. It now hits several nodes and outlasts restarts.
+A seed with maximum-size calls logged up to 2.5 GB, which the simulated log retained after deleting it; it now frees deleted records.

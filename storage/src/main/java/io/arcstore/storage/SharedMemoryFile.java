@@ -46,10 +46,14 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
         this.nodeId = nodeId;
     }
 
+    public Path getFile(String clusterId) {
+        return directory.resolve(UUID.nameUUIDFromBytes((clusterId + "\n" + nodeId).getBytes(UTF_8))
+                .toString());
+    }
+
     @Override
     public synchronized @Nullable Watermark takeWatermark(String clusterId) {
-        Path file = directory.resolve(UUID.nameUUIDFromBytes((clusterId + "\n" + nodeId).getBytes(UTF_8))
-                .toString());
+        Path file = getFile(clusterId);
         Watermark watermark;
         try {
             // A file that stayed would vouch for a copy of the disk from before this process, so this failure is fatal.

@@ -35,6 +35,7 @@ final class ClusterProcesses implements AutoCloseable {
     private final Set<String> registeredNodeIds = ConcurrentHashMap.newKeySet();
     private final Thread shutdownHook = new Thread(this::killAllProcesses);
     private volatile Optional<ProcessHandle> gateway = Optional.empty();
+    private volatile Consumer<String> startListener = _ -> {};
 
     ClusterProcesses(Path launcher, Path directory, Capabilities capabilities, Findings findings) {
         this.launcher = launcher;
@@ -97,7 +98,13 @@ final class ClusterProcesses implements AutoCloseable {
                 .forEach(CommandResult::requireSuccess);
     }
 
+    /** {@code listener} gets the id of each node that is about to start. */
+    void setStartListener(Consumer<String> listener) {
+        startListener = listener;
+    }
+
     CommandResult tryStartNode(String nodeId) {
+        startListener.accept(nodeId);
         int port = getPort(nodeId);
         if (capabilities.hasFirewall() && registeredNodeIds.add(nodeId)) {
             Firewall.registerNode(port);

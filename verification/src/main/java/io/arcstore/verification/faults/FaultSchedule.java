@@ -25,6 +25,7 @@ final class FaultSchedule {
     private final FaultInjector injector;
     private final MembershipChanger membership;
     private final DrainCheck drainCheck;
+    private final RebootInjector reboots;
     private @Nullable MaximumLoad lastMaximumLoad;
 
     FaultSchedule(
@@ -44,6 +45,9 @@ final class FaultSchedule {
         this.injector = new FaultInjector(processes, nodeIds, random, findings);
         this.membership = new MembershipChanger(processes, injector, nodeIds, random, findings);
         this.drainCheck = new DrainCheck(processes, observer, injector, membership, workload, findings);
+        this.reboots =
+                new RebootInjector(observer.confirmTopology().getClusterId(), new SplittableRandom(seed), findings);
+        processes.setStartListener(reboots::prepareStart);
     }
 
     /** Runs permutations of the faults until {@code duration} has passed or, if it is null, runs one permutation. */
@@ -59,6 +63,7 @@ final class FaultSchedule {
             Waits.sleep(Duration.ofMillis(random.nextInt(500, 3_000)));
             findings.incrementCount("rounds");
             findings.logEvent("round " + round + "; " + findings.formatProgress());
+            reboots.selectNodes(nodeIds);
             runRound(permutation.get(round % faults.size()));
             observer.waitUntilRecovered();
             workload.waitUntilWritable();

@@ -1,0 +1,37 @@
+package io.arcstore.verification.faults;
+
+import io.arcstore.storage.SharedMemoryFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Turns some process restarts into reboots, by deleting the shared memory with which a node proves its disk current. */
+final class RebootInjector {
+    private final String clusterId;
+    private final RandomGenerator random;
+    private final Findings findings;
+    private volatile List<String> rebootingNodeIds = List.of();
+
+    RebootInjector(String clusterId, RandomGenerator random, Findings findings) {
+        this.clusterId = clusterId;
+        this.random = random;
+        this.findings = findings;
+    }
+
+    /** Selects none, about half or all of {@code nodeIds} for the next round. */
+    void selectNodes(List<String> nodeIds) {
+        double probability = random.nextInt(3) / 2.0;
+        rebootingNodeIds =
+                nodeIds.stream().filter(_ -> random.nextDouble() < probability).toList();
+        findings.logEvent("restarts are reboots on " + rebootingNodeIds);
+    }
+
+    /** Runs before each start of a node, on any thread. */
+    void prepareStart(String nodeId) {
+        boolean isReboot = rebootingNodeIds.contains(nodeId);
+        findings.incrementCount(isReboot ? "starts after a reboot" : "starts on the same boot");
+        if (isReboot) {
+            DiskFaults.deletePath(new SharedMemoryFile(Path.of("/dev/shm"), nodeId).getFile(clusterId));
+        }
+    }
+}
