@@ -175,3 +175,12 @@ The second row would have passed, so a quarantine in such a round is now a viola
 
 In the simulator, the full-disk fault did reach followers, but one node at a time, and a restart cleared it. It now hits several nodes and outlasts restarts.
 A seed with maximum-size calls logged up to 2.5 GB, which the simulated log retained after deleting it; it now frees deleted records.
+
+Runs after those fixes, at 1,000 calls/s on 32 shared cores with a load average of 80 to 215:
+
+| Seed | Rounds | Operations | Faults | Result |
+|---|---|---|---|---|
+| 2 | 16 | 385,535 | 33 bit flips among old disks, partitions, a full disk and maximum-size calls, before finding 9 | Passed |
+| 1 | 20 | | Full disks, kills, pauses | Void: its directory was deleted by mistake before the final checks |
+| 1 | 11 | 437,894 | The same, with disks full for 15 s and reboots | Passed |
+| 1 | 30 | 820,180 | All, in 20 minutes; 22 bit flips, 25 reboots | Every promise passed |

@@ -1,0 +1,22 @@
+# Running the tests in parallel
+
+## Problem
+
+`.ci/run` took 15 to 16 minutes on 32 cores, one test class at a time, and the integration test classes were about to triple.
+
+## Options
+
+All runs had 16 of 32 shared cores. They are single runs, on different versions of the tests.
+
+| Option | Integration test classes | Load average | Result |
+|---|---|---|---|
+| One Maven run, with one test JVM per four cores | 12 | 5 to 45 | 8 min 9 s without the examples. The cluster tests began only after 190 s of lints and unit tests, and `verification` took 175 s after them. |
+| Three concurrent jobs, each with its own build | 17 | About 55 | The integration tests ended after 4 min 31 s. The unit job stopped at a lint error. |
+| The same | 34 | 100 to 215 | 18 min 58 s, with unchanged classes 3 to 4 times slower than in the first run. One command exceeded its read timeout. The unit job stopped at another lint error. |
+| JUnit's threads within one JVM | | | Not tried. Each class keeps the isolation that it had. |
+| One build, then `surefire:test` per module | | | Not tried. It needs every module installed in the local repository, which concurrent checkouts share. |
+
+The three jobs were chosen. Their extra builds cost CPU time, so a machine with fewer than 8 cores runs Maven once. No complete run on an idle
+machine has been timed. The unit job should be the longest there, since it lints and tests the modules in the order of their dependencies.
+
+Test JVMs have a heap limit of 4 GiB, because the default lets each take a quarter of the machine.
