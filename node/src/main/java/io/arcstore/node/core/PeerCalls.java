@@ -51,10 +51,11 @@ public final class PeerCalls {
     }
 
     public void onCall(String peerId, Call call) {
+        long callId = call.callId(); // The responder must not retain the request, which can have 16 MiB.
         handler.handleRequest(
                 call.request(),
                 transport.getReplyChannel(peerId),
-                response -> outbox.sendLarge(peerId, new CallReply(call.callId(), response)));
+                response -> outbox.sendLarge(peerId, new CallReply(callId, response)));
     }
 
     public void onReply(CallReply reply) {

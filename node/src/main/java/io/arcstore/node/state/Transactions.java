@@ -56,6 +56,26 @@ public record Transactions(
                 + (prepared == null ? 0 : countBytes(prepared.effects()));
     }
 
+    /** If {@code retry} repeats a write of the open transaction, returns it with that write's copy of the mutations. */
+    public Request.@Nullable Write shareMutations(Request.Write retry) {
+        if (coordinated == null || !retry.isCrossArc()) {
+            return null;
+        }
+        return coordinated.writes().stream()
+                .filter(open -> open.id().equals(retry.id()) && open.root().equals(retry.root()))
+                .map(open -> new Request.Write(
+                        retry.arcId(),
+                        retry.arcEpoch(),
+                        retry.id(),
+                        retry.floorIndex(),
+                        retry.isRetry(),
+                        true,
+                        retry.root(),
+                        open.mutations()))
+                .findFirst()
+                .orElse(null);
+    }
+
     public boolean isOpen() {
         return coordinated != null || prepared != null;
     }

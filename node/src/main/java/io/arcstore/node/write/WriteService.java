@@ -75,10 +75,19 @@ public final class WriteService {
         }
         RootDepths rootDepths = context.topology().get().getSettings().rootDepths();
         PendingWrite pending = new PendingWrite(replica, write, responder);
-        if (WriteValidator.isLarge(write)) {
+        if (!WriteValidator.isLarge(write)) {
+            pending.onValidated(WriteValidator.findRefusal(write, rootDepths));
+            return;
+        }
+        ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
+        Request.Write shared = machine.getTransactions().shareMutations(write);
+        if (shared != null) {
+            new PendingWrite(replica, shared, responder).admit();
+        } else if (machine.getResults().find(write.id()) != null
+                || replicas.getWriteBudgets().admitWrite(replica, write)) {
             pending.prepareOffLoop(rootDepths);
         } else {
-            pending.onValidated(WriteValidator.findRefusal(write, rootDepths));
+            responder.accept(refusals.createOverloaded(write.arcId()));
         }
     }
 
