@@ -1,6 +1,6 @@
 # The memory of reads and of the process
 
-All figures come from three nodes on one shared machine with a load average of 20 to 110 on 32 cores. Byte counts are reliable; times are not.
+All figures come from three nodes on one shared machine with a load average of 20 to 215 on 32 cores. Byte counts are reliable; times are not.
 
 ## Problem
 
@@ -39,6 +39,9 @@ The size of a result is unknown before its scan. Only the last option was built.
 | 64 readers of the 16 MiB root, 512m | 689, one timeout | 749, none failed, p99 69 ms | 445 |
 | 100 concurrent HTTP reads of that root, gateway with 512 MiB of heap | 84, and 16 timeouts | | 820 in the gateway |
 
+Without `-Xmx`, a gateway on a large machine still reached 5.7 GB under such reads, because its limits follow its heap. The default heap is now at most 1 GiB:
+64 readers took it to 910 MiB, and 7 of 320 reads got 503.
+
 ## The allocator
 
 The first suspects were the JVM and Netty. Native memory tracking showed 81 MiB outside the heap, direct buffers included. The rest was freed memory in glibc:
@@ -66,14 +69,17 @@ At 512m, `WorstCaseRequestsIT` showed that the heap was not the scarce half.
 |---|---|
 | Allocator settings, 256 MiB of heap, 32 MiB for the store | 583 |
 | 3 readers instead of 8, 1 compaction instead of 3, memtables limited by bytes, large write batches freed, arenas trimmed | 516, where the test stopped |
-| 216 MiB of heap | 466 to 507 in eight seeds, with up to 189 MiB of live heap |
+| 216 MiB of heap | Up to 507 in ten seeds, which looked sufficient; then 521 and 528 in seeds 13 and 14. Live heap was up to 189 MiB. |
+| No optimizing compiler below 768m, and a full memtable is flushed before the next large batch | 437 to 492 in seeds 1 and 13 to 17. Seed 13 began with a full cache and 230,000 recent writes, and had 177 MiB of live heap. |
 
-The changes of the second row were not measured separately. With the serial collector's default generations, the live data overflowed the old one,
+The changes within a row were not measured separately. With the serial collector's default generations, the live data overflowed the old one,
 and a node ran 25 full collections in 3 s. It now has four fifths of the heap.
 
 The seeded test missed one case. Every RocksDB cursor holds a block of each file in level 0, outside the cache's limit, and a block can be a 4 MiB document.
 A minute of such writes on two busy cores built a compaction backlog and took a node to 624 MiB. Batches with a large document now wait while level 0 has
-more files than the budget allows: 428 MiB, and 49 batches instead of 62. Blob files would remove large blocks altogether, but change the stored format.
+more files than the budget allows: 428 MiB, and 49 batches instead of 62. That wait then stalled writes, because compactions had the lowest CPU priority:
+ten minutes of mixed load on one node each of 512m, 1g and 4g had 2,337 elections and 3,828 errors, against 91 and 19 before it, although at twice the load average.
+Below 1g, compactions now keep their priority, and 1g allows 12 files instead of 6. Two minutes of that load then had 4 elections and 30 refused writes. Blob files would remove large blocks altogether, but change the stored format.
 
 A node holds few unsent large results by closing a client that does not read them. The first version let one connection reserve the whole budget, and so closed
 a lone slow client after 3 s, which an existing test caught. A connection now gets half.
