@@ -48,7 +48,7 @@ Evaluating one entry at a time can take longer than the 2 s after which a transa
 Eight writers of worst-case 16 MiB batches, three of them on split roots, still killed one 512m node in some 90 s runs. The guess was several transactions at once, but
 a run with only those stayed below 190 MiB. Heap dumps showed repetitions instead: the coordinator sent its mutations again every second, two callbacks retained each copy, and the
 client's retry waited with a third. A repeated prepare now has no mutations, and a retry shares those of its open transaction. A write that would be refused no longer
-waits for its validation first. Two further runs lost no node, and had at most 176 MiB live after a full collection. One of three had failed before, so that is weak evidence.
+waits for its validation first. Four further runs lost no node, and had at most 176 MiB live after a full collection. One of three had failed before, so that is weak evidence.
 
 ## What remains
 
