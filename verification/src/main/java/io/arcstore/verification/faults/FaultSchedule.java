@@ -63,8 +63,9 @@ final class FaultSchedule {
             Waits.sleep(Duration.ofMillis(random.nextInt(500, 3_000)));
             findings.incrementCount("rounds");
             findings.logEvent("round " + round + "; " + findings.formatProgress());
-            reboots.selectNodes(nodeIds);
-            runRound(permutation.get(round % faults.size()));
+            Fault fault = permutation.get(round % faults.size());
+            reboots.selectNodes(nodeIds, fault);
+            runRound(fault);
             observer.waitUntilRecovered();
             workload.waitUntilWritable();
             membership.destroyRemovedNodes(observer.getMemberIds());

@@ -18,9 +18,10 @@ final class RebootInjector {
         this.findings = findings;
     }
 
-    /** Selects none, about half or all of {@code nodeIds} for the next round. */
-    void selectNodes(List<String> nodeIds) {
-        double probability = random.nextInt(3) / 2.0;
+    /** Selects none, about half or all of {@code nodeIds} for a round of {@code fault}, and always all for a full restart. */
+    void selectNodes(List<String> nodeIds, Fault fault) {
+        boolean isFullRestart = fault == Fault.KILL_ALL || fault == Fault.DRAIN_WITH_RESTART;
+        double probability = isFullRestart ? 1 : random.nextInt(3) / 2.0;
         rebootingNodeIds =
                 nodeIds.stream().filter(_ -> random.nextDouble() < probability).toList();
         findings.logEvent("restarts are reboots on " + rebootingNodeIds);

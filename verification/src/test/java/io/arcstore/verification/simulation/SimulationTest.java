@@ -12,7 +12,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static final int FIXED_SEED_COUNT = 200;
+    /** A quarter of the seeds that draw disk faults inject damage instead, so this gives those faults the coverage of 200 seeds. */
+    private static final int FIXED_SEED_COUNT = 270;
+
     private static final int DETERMINISM_SEED_COUNT = 12;
     private static final List<String> RARE_PATHS = List.of(
             "arc_moves",
