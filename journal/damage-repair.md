@@ -49,6 +49,15 @@ The root cache could still hold a lost document and decide a condition different
 - A suspended replica whose arc had moved away was never deleted, since deletion waited for it to apply its log (3 of 2,000 seeds). Fixed.
 - By reading: a lagging replica deleted its documents at the first chunk of a snapshot, before it could know that the source was readable. It now keeps them until the last chunk.
 
+## What a review found
+
+Thousands of seeds had missed these. Each is now a scripted scenario.
+
+- A suspended replica accepted a loss although another had already applied the entry that read the lost document. It then refused an acknowledged conditional batch, and the replicas
+  diverged outside the lost range. Only a replica that is behind no other one may now accept a loss.
+- A run of entries loaded its documents before any was applied. So a put of a lost document and a patch of it, in one run, suspended every replica. A run that meets damage is now halved first.
+- A suspended follower asked for a snapshot only above its own limit of 24 MiB of unapplied entries. The budget of a small node refuses entries earlier, so it never reached the index of a source.
+
 ## Splits
 
 A replica that adopts a state from after a split drops the documents of the new arcs. We guessed that two owners doing so at once was too rare to matter. In 30,000 seeds, 10 with damage failed, and at least five of those

@@ -130,7 +130,7 @@ final class ClusterScrub {
         }
     }
 
-    /** The other owners then repair from that node. Returns the ids of the arcs concerned. */
+    /** A replica that is behind another one declines. The other owners repair from the node that accepts. Returns the ids of the arcs concerned. */
     private Set<Long> acceptLossOnOneNode() {
         for (NodeReport node : client.getStatus().nodes()) {
             Set<Long> arcIds = findUnrepairableArcIds(List.of(node));
@@ -138,7 +138,9 @@ final class ClusterScrub {
                 String nodeId = node.member().id();
                 callStep(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
                 arcIds.removeAll(findUnrepairableArcIds(selectNode(client.getStatus(), nodeId)));
-                return arcIds;
+                if (!arcIds.isEmpty()) {
+                    return arcIds;
+                }
             }
         }
         return Set.of();

@@ -44,6 +44,7 @@ final class IntervalRepair {
     private final IntervalSet missing;
 
     private boolean hasEverySourceAnswered = true;
+    private long maxSourceIndex;
 
     IntervalRepair(
             NodeContext context, ArcReplica replica, List<String> sourceIds, boolean acceptsLoss, Runnable onComplete) {
@@ -101,6 +102,7 @@ final class IntervalRepair {
             skipSource();
             return;
         }
+        maxSourceIndex = Math.max(maxSourceIndex, contents.appliedIndex());
         contents.intervals().forEach(missing::remove);
         IntervalSet repaired = selectDamagedParts(contents.intervals());
         UnappliedWrites.collectIntervals(machine, replica.getRaft().getLog(), contents.appliedIndex())
@@ -115,12 +117,15 @@ final class IntervalRepair {
         askNextSource();
     }
 
-    /** Accepting a loss needs no log entry: no replica can contradict it, and the others then repair from this one. */
+    /**
+     * Accepting a loss needs no log entry, since the others then repair from this replica. One that is behind a source must not
+     * accept it, because the source may have applied entries that read the lost documents.
+     */
     private void finishAttempt() {
         IntervalSet lost = selectDamagedParts(missing.toList());
         if (lost.isEmpty() || !hasEverySourceAnswered || !isCurrent()) {
             onComplete.run();
-        } else if (acceptsLoss) {
+        } else if (acceptsLoss && machine.getAppliedIndex() >= maxSourceIndex) {
             // Every node also keeps the topology outside the arc of the controller.
             List<StoredDocument> documents = replica.getArcId() == Arc.CONTROLLER_ID
                     ? ControllerStore.createInitialDocuments(context.topology().get())

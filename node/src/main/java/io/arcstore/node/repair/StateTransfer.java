@@ -102,7 +102,7 @@ final class StateTransfer {
         }
         replica.observeCommit(contents.appliedIndex(), contents.appliedTerm());
         if (log.getCommitIndex() < contents.appliedIndex()) {
-            if (replica.isOverloaded()) {
+            if (replica.isOverloaded() || replica.isOverEntryBudget()) {
                 // It accepts no more entries, so it would never reach that index.
                 snapshotReceiver.requestSnapshot(replica, attempt.sourceId());
             }

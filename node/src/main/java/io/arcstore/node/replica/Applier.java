@@ -133,6 +133,10 @@ final class Applier {
             if (isLoaded) {
                 resume();
                 applyRun(run, workingSet);
+            } else if (run.size() > 1) {
+                // An earlier entry of the run may overwrite the damaged document.
+                runLengthLimit = run.size() / 2;
+                resume();
             } else {
                 replica.suspendApplying(machine, this::resume);
             }

@@ -71,6 +71,7 @@ public final class ArcReplica {
     private boolean wasEstablishedLeader;
     private boolean isOrderProposed;
     private boolean isConfirmingSplit;
+    private boolean isOverEntryBudget;
     private boolean isClosed;
     private long readCount;
     boolean isDirty;
@@ -136,6 +137,11 @@ public final class ArcReplica {
     /** Returns whether writes that read documents must wait, because one of them could suspend a replica just before a split. */
     public boolean isConfirmingSplit() {
         return isConfirmingSplit;
+    }
+
+    /** Returns whether {@link WriteBudgets} refused the last entries from the leader. */
+    public boolean isOverEntryBudget() {
+        return isOverEntryBudget;
     }
 
     public Integrity getIntegrity() {
@@ -390,10 +396,12 @@ public final class ArcReplica {
         for (Entry entry : entries) {
             byteCount += entry.getByteCount();
         }
-        return (machine == null
-                        || log.getByteCount(machine.getAppliedIndex(), log.getCommitIndex()) <= MAX_UNAPPLIED_BYTES)
-                && !context.log().isBackedUp()
-                && replicas.getWriteBudgets().admitEntries(this, byteCount);
+        if ((machine != null && log.getByteCount(machine.getAppliedIndex(), log.getCommitIndex()) > MAX_UNAPPLIED_BYTES)
+                || context.log().isBackedUp()) {
+            return false;
+        }
+        isOverEntryBudget = !replicas.getWriteBudgets().admitEntries(this, byteCount);
+        return !isOverEntryBudget;
     }
 
     private void discardState() {

@@ -11,6 +11,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.port.StoreOperation;
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -152,6 +153,50 @@ class DamageTest extends Scenario {
         callNode("n3", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
         awaitRepair();
         assertThat(client.awaitJson(getOrder(20))).isEqualTo(NEW_VALUE);
+    }
+
+    @Test
+    void patchAfterAPutOfALostDocumentIsAppliedAlsoInTheSameRun() {
+        OWNERS.forEach(nodeId -> damageOrders(nodeId, 1, 2));
+        MessageHold entries = holdEntries();
+        Reply<Long> put = client.put(getOrder(1), NEW_VALUE);
+        cluster.runFor(SECOND / 50);
+        Reply<Long> patch = patchOrders(0, 1, 2);
+        cluster.runFor(SECOND / 50);
+
+        entries.release();
+
+        assertThat(awaitErrorCode(put)).isNull();
+        assertThat(awaitErrorCode(patch)).isNull();
+        OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
+        callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+        awaitRepair();
+    }
+
+    @Test
+    void acceptedLossDoesNotChangeTheOutcomeOfAnAcknowledgedWrite() {
+        long version =
+                getStore("n1").getDocuments().findDocument(0, getPosition(1)).version();
+        MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
+        damageOrders("n2", 1, 2);
+        damageOrders("n3", 1, 2);
+        List<Mutation> mutations = new ArrayList<>(createPatches(5, 6));
+        mutations.add(Mutation.put(getOrder(1), NEW_VALUE).withIfVersion(version));
+        client.write(mutations).awaitValue();
+        cluster.runFor(2 * SECOND);
+        damageOrders("n1", 1, 2);
+        repairCalls.release();
+        cluster.runFor(3 * SECOND);
+
+        for (String nodeId : OWNERS.reversed()) {
+            callNode(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+        }
+        awaitRepair();
+
+        // The history cannot express a loss, so the lost document is deleted before a client reads it again.
+        client.delete(getOrder(1)).awaitValue();
+        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(0, 0));
+        assertThat(client.awaitJson(getOrder(5))).isEqualTo("{\"value\":5,\"patched\":true}");
     }
 
     @Test
