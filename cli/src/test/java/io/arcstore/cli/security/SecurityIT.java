@@ -116,8 +116,8 @@ class SecurityIT {
                 .isEqualTo(READ_REQUESTS);
         assertThat(findUnrefusedRequests(getOptions(writeToken), ErrorCode.FORBIDDEN, _ -> true))
                 .containsAll(READ_REQUESTS)
-                .contains("Write")
-                .hasSize(READ_REQUESTS.size() + 1);
+                .contains("Write", "ReportHistory")
+                .hasSize(READ_REQUESTS.size() + 2);
         assertThat(findUnrefusedRequests(getOptions(prefixToken), ErrorCode.FORBIDDEN, _ -> true))
                 .containsExactlyInAnyOrder("GetTopology", "Probe", "ResolveToken");
     }
