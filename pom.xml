@@ -21,6 +21,8 @@
     <module>raft</module>
     <module>protocol</module>
     <module>routing</module>
+    <module>storage-api</module>
+    <module>controller</module>
     <module>node</module>
     <module>storage</module>
     <module>client</module>
@@ -95,6 +97,16 @@
       </dependency>
       <dependency>
         <groupId>io.arcstore</groupId>
+        <artifactId>arcstore-storage-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.arcstore</groupId>
+        <artifactId>arcstore-controller</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.arcstore</groupId>
         <artifactId>arcstore-node</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -131,7 +143,7 @@
       </dependency>
       <dependency>
         <groupId>io.arcstore</groupId>
-        <artifactId>arcstore-node</artifactId>
+        <artifactId>arcstore-storage-api</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
       </dependency>

@@ -10,12 +10,20 @@
   </parent>
 
   <artifactId>arcstore-node</artifactId>
-  <description>The arc state machine, reads, migration and the controller. Performs no I/O.</description>
+  <description>The arc state machine, reads, migration and repair. Performs no I/O.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.arcstore</groupId>
       <artifactId>arcstore-routing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.arcstore</groupId>
+      <artifactId>arcstore-controller</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.arcstore</groupId>
+      <artifactId>arcstore-storage-api</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -32,23 +40,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-            <configuration>
-              <!-- Dependent modules resolve this jar even under -Dmaven.test.skip. -->
-              <skip>false</skip>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.arcstore</groupId>
-      <artifactId>arcstore-node</artifactId>
+      <artifactId>arcstore-storage-api</artifactId>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>
@@ -23,8 +23,14 @@
     </dependency>
     <dependency>
       <groupId>io.arcstore</groupId>
-      <artifactId>arcstore-node</artifactId>
+      <artifactId>arcstore-storage-api</artifactId>
       <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <!-- The benchmarks run the scans of a node. -->
+    <dependency>
+      <groupId>io.arcstore</groupId>
+      <artifactId>arcstore-node</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -51,7 +51,7 @@
     </dependency>
     <dependency>
       <groupId>io.arcstore</groupId>
-      <artifactId>arcstore-node</artifactId>
+      <artifactId>arcstore-storage-api</artifactId>
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>

@@ -2,9 +2,9 @@ package io.arcstore.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.controller.NodeReport;
 import io.arcstore.model.Release;
 import io.arcstore.model.TopologyDelta;
-import io.arcstore.node.controller.NodeReport;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Seals;

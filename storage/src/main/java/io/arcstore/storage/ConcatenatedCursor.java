@@ -3,7 +3,7 @@ package io.arcstore.storage;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
-import io.arcstore.node.port.DocumentCursor;
+import io.arcstore.storage.api.DocumentCursor;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.arcstore.storage;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import io.arcstore.node.port.DamagedDataException;
-import io.arcstore.node.port.StoreView;
+import io.arcstore.storage.api.DamagedDataException;
+import io.arcstore.storage.api.StoreView;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

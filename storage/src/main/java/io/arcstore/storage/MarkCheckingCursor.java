@@ -3,8 +3,8 @@ package io.arcstore.storage;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
-import io.arcstore.node.port.DamagedDataException;
-import io.arcstore.node.port.DocumentCursor;
+import io.arcstore.storage.api.DamagedDataException;
+import io.arcstore.storage.api.DocumentCursor;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor that throws {@link DamagedDataException} instead of stepping onto or over a marked position. */

@@ -2,7 +2,7 @@ package io.arcstore.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.arcstore.node.port.DamagedDataException;
+import io.arcstore.storage.api.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package io.arcstore.storage;
 
 import io.arcstore.model.Usage;
-import io.arcstore.node.ErasureDeadline;
-import io.arcstore.node.port.DocumentImport;
-import io.arcstore.node.port.DocumentStore;
-import io.arcstore.node.port.StoreOperation;
-import io.arcstore.node.port.StoreSnapshot;
-import io.arcstore.node.port.StoreView;
+import io.arcstore.storage.api.DocumentImport;
+import io.arcstore.storage.api.DocumentStore;
+import io.arcstore.storage.api.ErasureDeadline;
+import io.arcstore.storage.api.StoreOperation;
+import io.arcstore.storage.api.StoreSnapshot;
+import io.arcstore.storage.api.StoreView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

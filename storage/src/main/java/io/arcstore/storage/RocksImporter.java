@@ -4,7 +4,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
-import io.arcstore.node.port.DocumentImport;
+import io.arcstore.storage.api.DocumentImport;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

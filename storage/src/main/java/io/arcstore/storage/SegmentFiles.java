@@ -1,6 +1,6 @@
 package io.arcstore.storage;
 
-import io.arcstore.node.port.LogStore.ReplayListener;
+import io.arcstore.storage.api.LogStore.ReplayListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -5,8 +5,9 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.arcstore.node.port.LogStore;
 import io.arcstore.protocol.DiskSpace;
+import io.arcstore.storage.api.LogStore;
+import io.arcstore.storage.api.LogStore.ReplayListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;

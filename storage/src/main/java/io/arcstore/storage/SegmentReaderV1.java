@@ -2,7 +2,7 @@ package io.arcstore.storage;
 
 import static io.arcstore.storage.SegmentFormat.BLOCK_BYTES;
 
-import io.arcstore.node.port.LogStore.ReplayListener;
+import io.arcstore.storage.api.LogStore.ReplayListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

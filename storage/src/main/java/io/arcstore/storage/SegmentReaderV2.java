@@ -9,8 +9,8 @@ import static io.arcstore.storage.SegmentFormat.PAYLOAD_OFFSET;
 import static io.arcstore.storage.SegmentFormat.getNextDataIndex;
 import static io.arcstore.storage.SegmentFormat.getOffset;
 
-import io.arcstore.node.port.LogStore.ReplayListener;
 import io.arcstore.storage.SegmentFormat.BlockKind;
+import io.arcstore.storage.api.LogStore.ReplayListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

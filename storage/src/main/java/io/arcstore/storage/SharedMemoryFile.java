@@ -6,7 +6,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sun.security.auth.module.UnixSystem;
-import io.arcstore.node.port.RestartMemory;
+import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.RestartMemory.Watermark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.VarHandle;

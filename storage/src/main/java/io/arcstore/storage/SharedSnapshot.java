@@ -1,7 +1,7 @@
 package io.arcstore.storage;
 
 import io.arcstore.model.Interval;
-import io.arcstore.node.port.DamagedDataException;
+import io.arcstore.storage.api.DamagedDataException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;

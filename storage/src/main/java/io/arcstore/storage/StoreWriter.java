@@ -1,7 +1,7 @@
 package io.arcstore.storage;
 
 import io.arcstore.model.Usage;
-import io.arcstore.node.port.StoreOperation;
+import io.arcstore.storage.api.StoreOperation;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;

@@ -3,7 +3,7 @@ package io.arcstore.storage;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
-import io.arcstore.node.port.DamagedDataException;
+import io.arcstore.storage.api.DamagedDataException;
 import java.util.concurrent.Executor;
 
 /**

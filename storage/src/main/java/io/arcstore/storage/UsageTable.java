@@ -3,7 +3,7 @@ package io.arcstore.storage;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
-import io.arcstore.node.port.StoreOperation.TrackUsage;
+import io.arcstore.storage.api.StoreOperation.TrackUsage;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;

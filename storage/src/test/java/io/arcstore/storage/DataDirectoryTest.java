@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.arcstore.node.port.StoreOperation.PutMetadata;
+import io.arcstore.storage.api.StoreOperation.PutMetadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.arcstore.storage;
 
-import io.arcstore.node.port.StoreOperation.PutMetadata;
+import io.arcstore.storage.api.StoreOperation.PutMetadata;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.arcstore.storage;
 
-import io.arcstore.node.port.LogStore;
+import io.arcstore.storage.api.LogStore;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.arcstore.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arcstore.node.port.StoreOperation.PutMetadata;
+import io.arcstore.storage.api.StoreOperation.PutMetadata;
 import io.netty.buffer.Unpooled;
 import java.io.BufferedReader;
 import java.io.IOException;

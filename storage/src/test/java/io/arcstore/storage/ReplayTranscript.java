@@ -2,7 +2,7 @@ package io.arcstore.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.arcstore.node.port.LogStore;
+import io.arcstore.storage.api.LogStore;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import io.arcstore.node.port.StoreOperation.DeleteDocument;
-import io.arcstore.node.port.StoreOperation.DeleteInterval;
-import io.arcstore.node.port.StoreOperation.DocumentChange;
+import io.arcstore.storage.api.StoreOperation.DeleteDocument;
+import io.arcstore.storage.api.StoreOperation.DeleteInterval;
+import io.arcstore.storage.api.StoreOperation.DocumentChange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

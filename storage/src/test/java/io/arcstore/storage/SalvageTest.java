@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.Interval;
-import io.arcstore.node.port.DamageModel;
-import io.arcstore.node.port.StoreOperation.DeleteDocument;
-import io.arcstore.node.port.StoreOperation.DeleteInterval;
-import io.arcstore.node.port.StoreOperation.PutDocument;
-import io.arcstore.node.port.StoreSnapshot;
+import io.arcstore.storage.api.DamageModel;
+import io.arcstore.storage.api.StoreOperation.DeleteDocument;
+import io.arcstore.storage.api.StoreOperation.DeleteInterval;
+import io.arcstore.storage.api.StoreOperation.PutDocument;
+import io.arcstore.storage.api.StoreSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

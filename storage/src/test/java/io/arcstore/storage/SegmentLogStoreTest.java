@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arcstore.node.port.LogStore;
-import io.arcstore.node.port.LogStoreContract;
+import io.arcstore.storage.api.LogStore;
+import io.arcstore.storage.api.LogStoreContract;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.RandomAccessFile;

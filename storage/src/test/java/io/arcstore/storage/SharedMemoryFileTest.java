@@ -2,7 +2,7 @@ package io.arcstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.node.port.RestartMemory.Watermark;
+import io.arcstore.storage.api.RestartMemory.Watermark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

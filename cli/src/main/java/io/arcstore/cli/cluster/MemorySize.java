@@ -5,7 +5,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.arcstore.cli.console.ByteSize;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.node.MemoryBudget;
+import io.arcstore.node.port.MemoryBudget;
 import java.lang.management.ManagementFactory;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

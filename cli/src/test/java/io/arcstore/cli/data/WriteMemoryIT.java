@@ -9,7 +9,7 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Limits;
-import io.arcstore.node.MemoryBudget;
+import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.routing.Operation;
 import java.io.IOException;
 import java.nio.file.Path;

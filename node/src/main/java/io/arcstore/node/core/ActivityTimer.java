@@ -1,5 +1,6 @@
 package io.arcstore.node.core;
 
+import io.arcstore.protocol.RestartableTimer;
 import io.arcstore.protocol.Scheduler;
 import java.util.concurrent.TimeUnit;
 

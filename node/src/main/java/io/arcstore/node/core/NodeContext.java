@@ -1,6 +1,6 @@
 package io.arcstore.node.core;
 
-import io.arcstore.node.NodeOptions;
+import io.arcstore.node.port.NodeOptions;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.wal.SharedLog;
 import io.arcstore.protocol.Scheduler;

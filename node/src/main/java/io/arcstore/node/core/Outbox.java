@@ -1,8 +1,9 @@
 package io.arcstore.node.core;
 
 import io.arcstore.model.Topology;
-import io.arcstore.node.NodePorts;
+import io.arcstore.node.port.NodePorts;
 import io.arcstore.node.port.Transport;
+import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
 import java.util.ArrayList;

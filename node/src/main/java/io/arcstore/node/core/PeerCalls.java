@@ -1,7 +1,7 @@
 package io.arcstore.node.core;
 
 import io.arcstore.model.ErrorCode;
-import io.arcstore.node.NodePorts;
+import io.arcstore.node.port.NodePorts;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.RequestHandler;
 import io.arcstore.node.port.Transport;

@@ -2,9 +2,9 @@ package io.arcstore.node.read;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.core.Counter;
-import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage.ReadProbe;
 import io.arcstore.protocol.PeerMessage.ReadProbeReply;
 import io.arcstore.protocol.ProbeAnswer;

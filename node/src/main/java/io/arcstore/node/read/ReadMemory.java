@@ -1,7 +1,7 @@
 package io.arcstore.node.read;
 
 import io.arcstore.model.ErrorCode;
-import io.arcstore.node.MemoryBudget;
+import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.protocol.Scheduler;
 import java.util.function.Consumer;

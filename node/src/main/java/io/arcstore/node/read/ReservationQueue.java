@@ -2,9 +2,9 @@ package io.arcstore.node.read;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
-import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadMemory.Requester;
+import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -5,9 +5,9 @@ import io.arcstore.model.IntervalSet;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
-import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.Keyspace;
+import io.arcstore.storage.api.StoreOperation;
 import java.util.List;
 
 /** Writes repaired intervals to the store. */

@@ -4,7 +4,6 @@ import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Split;
 import io.arcstore.node.core.NodeContext;
-import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.snapshot.SnapshotReceiver;
@@ -12,6 +11,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.storage.api.StoreOperation;
 import java.util.function.Consumer;
 
 /** Dispatches the requests and the periodic work of scrubbing and repair. */

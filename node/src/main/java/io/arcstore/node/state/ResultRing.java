@@ -1,8 +1,8 @@
 package io.arcstore.node.state;
 
-import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.MetadataKind;
+import io.arcstore.storage.api.StoreOperation;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;

@@ -1,10 +1,10 @@
 package io.arcstore.node.store;
 
 import io.arcstore.model.StoredDocument;
-import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

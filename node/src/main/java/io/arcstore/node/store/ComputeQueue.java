@@ -1,6 +1,6 @@
 package io.arcstore.node.store;
 
-import io.arcstore.node.port.DocumentStore;
+import io.arcstore.storage.api.DocumentStore;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;

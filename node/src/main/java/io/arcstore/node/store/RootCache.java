@@ -1,10 +1,10 @@
 package io.arcstore.node.store;
 
 import io.arcstore.model.Stripe;
-import io.arcstore.node.port.StoreOperation;
 import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.storage.api.StoreOperation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;

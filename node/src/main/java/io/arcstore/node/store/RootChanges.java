@@ -1,6 +1,6 @@
 package io.arcstore.node.store;
 
-import io.arcstore.node.port.StoreOperation;
+import io.arcstore.storage.api.StoreOperation;
 import org.jspecify.annotations.Nullable;
 
 /**

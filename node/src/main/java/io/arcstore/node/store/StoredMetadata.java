@@ -1,6 +1,6 @@
 package io.arcstore.node.store;
 
-import io.arcstore.node.port.DocumentStore;
+import io.arcstore.storage.api.DocumentStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

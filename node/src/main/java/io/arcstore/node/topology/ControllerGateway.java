@@ -1,15 +1,15 @@
 package io.arcstore.node.topology;
 
+import io.arcstore.controller.Controller;
+import io.arcstore.controller.ControllerHost;
+import io.arcstore.controller.MemberTree;
+import io.arcstore.controller.ReportRelay;
+import io.arcstore.controller.StatusRelay;
+import io.arcstore.controller.StatusReporter;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
-import io.arcstore.node.controller.Controller;
-import io.arcstore.node.controller.ControllerHost;
-import io.arcstore.node.controller.MemberTree;
-import io.arcstore.node.controller.ReportRelay;
-import io.arcstore.node.controller.StatusRelay;
-import io.arcstore.node.controller.StatusReporter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.read.ReadBarrier;
 import io.arcstore.node.read.ReadConfirmer;

@@ -1,5 +1,6 @@
 package io.arcstore.node.topology;
 
+import io.arcstore.controller.ControllerHost;
 import io.arcstore.model.Arc;
 import io.arcstore.model.History;
 import io.arcstore.model.Placement;
@@ -7,10 +8,8 @@ import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
-import io.arcstore.node.controller.ControllerHost;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.core.TopologyCache;
-import io.arcstore.node.port.DamagedDataException;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.node.state.ArcStateMachine;
@@ -24,6 +23,7 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftHost;
 import io.arcstore.raft.RaftLog;
+import io.arcstore.storage.api.DamagedDataException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

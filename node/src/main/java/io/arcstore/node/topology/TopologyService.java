@@ -1,19 +1,19 @@
 package io.arcstore.node.topology;
 
+import io.arcstore.controller.ControllerHost;
+import io.arcstore.controller.MemberTree;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterState;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
-import io.arcstore.node.controller.ControllerHost;
-import io.arcstore.node.controller.MemberTree;
-import io.arcstore.node.core.DeferredTask;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaEnvironment;
 import io.arcstore.node.replica.ReplicaSet;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.PeerMessage.TopologyQuery;

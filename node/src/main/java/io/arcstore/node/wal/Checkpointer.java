@@ -1,7 +1,7 @@
 package io.arcstore.node.wal;
 
-import io.arcstore.node.ErasureDeadline;
-import io.arcstore.node.port.LogStore;
+import io.arcstore.storage.api.ErasureDeadline;
+import io.arcstore.storage.api.LogStore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

@@ -1,11 +1,11 @@
 package io.arcstore.node.wal;
 
-import io.arcstore.node.port.LogStore;
-import io.arcstore.node.port.RestartMemory;
 import io.arcstore.node.wal.WalRecord.AppendEnded;
 import io.arcstore.node.wal.WalRecord.EntriesAppended;
 import io.arcstore.protocol.DiskSpace;
 import io.arcstore.raft.LogSlice;
+import io.arcstore.storage.api.LogStore;
+import io.arcstore.storage.api.RestartMemory;
 import io.netty.buffer.ByteBuf;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;

@@ -1,9 +1,11 @@
 package io.arcstore.node.lifecycle;
 
-import io.arcstore.node.port.LogStore;
-import io.arcstore.node.port.RestartMemory;
 import io.arcstore.protocol.DiskSpace;
 import io.arcstore.raft.LogPosition;
+import io.arcstore.storage.api.LogStore;
+import io.arcstore.storage.api.LogStore.ReplayListener;
+import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.RestartMemory.Watermark;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.LongBuffer;

@@ -3,7 +3,7 @@ package io.arcstore.node.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
-import io.arcstore.node.MemoryBudget;
+import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.protocol.ManualScheduler;
 import io.arcstore.protocol.ScanLimit;

@@ -1,6 +1,6 @@
 package io.arcstore.server.net;
 
-import io.arcstore.node.MemoryBudget;
+import io.arcstore.node.port.MemoryBudget;
 
 /** The bytes that several connections hold together. At the limit new work stops. */
 final class ByteBudget {

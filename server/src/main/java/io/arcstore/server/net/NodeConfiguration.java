@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param member how the node appears in the topology
  * @param seeds addresses through which the node joins a cluster; may be empty
- * @param heapBytes the heap that the node may use, from which {@link io.arcstore.node.MemoryBudget} derives its limits
+ * @param heapBytes the heap that the node may use, from which {@link io.arcstore.node.port.MemoryBudget} derives its limits
  */
 public record NodeConfiguration(
         Member member,

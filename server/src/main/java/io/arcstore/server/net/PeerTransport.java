@@ -2,8 +2,8 @@ package io.arcstore.server.net;
 
 import io.arcstore.client.Addresses;
 import io.arcstore.model.Member;
-import io.arcstore.node.MemoryBudget;
 import io.arcstore.node.NodeEndpoint;
+import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.Transport;
 import io.arcstore.node.store.ScanExecutor;

@@ -5,7 +5,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.RootDepths;
-import io.arcstore.node.NodeOptions;
+import io.arcstore.node.port.NodeOptions;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.checks.ClusterChecker;

@@ -1,7 +1,6 @@
 package io.arcstore.verification.architecture;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -18,6 +17,8 @@ class ArchitectureTest {
             "raft",
             "protocol",
             "routing",
+            "storage.api",
+            "controller",
             "node",
             "storage",
             "client",
@@ -36,6 +37,8 @@ class ArchitectureTest {
             "io.arcstore.raft..",
             "io.arcstore.protocol..",
             "io.arcstore.routing..",
+            "io.arcstore.storage.api..",
+            "io.arcstore.controller..",
             "io.arcstore.node.."));
 
     @Test
@@ -59,18 +62,15 @@ class ArchitectureTest {
     }
 
     @Test
-    void packagesOutsideTheNodeModuleHaveNoCycles() {
-        slices().matching("io.arcstore.(**)")
-                .should()
-                .beFreeOfCycles()
-                .check(MAIN_CLASSES.that(resideOutsideOfPackage("io.arcstore.node..")));
+    void packagesHaveNoCycles() {
+        slices().matching("io.arcstore.(**)").should().beFreeOfCycles().check(MAIN_CLASSES);
     }
 
     @Test
     void modulesDependOnlyOnLowerLayers() {
         LayeredArchitecture layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
         for (String module : MODULES) {
-            layers = layers.layer(module).definedBy("io.arcstore." + module + "..");
+            layers = layers.layer(module).definedBy("io.arcstore." + module + (module.equals("storage") ? "" : ".."));
         }
         layers = layers.ignoreDependency(
                 resideInAnyPackage("io.arcstore.raft.."), resideInAnyPackage("io.arcstore.model.format"));
@@ -78,12 +78,16 @@ class ArchitectureTest {
         layers = layers.whereLayer("raft").mayNotAccessAnyLayer();
         layers = layers.whereLayer("protocol").mayOnlyAccessLayers("model", "raft");
         layers = layers.whereLayer("routing").mayOnlyAccessLayers("model", "protocol");
-        layers = layers.whereLayer("node").mayOnlyAccessLayers("model", "raft", "protocol", "routing");
-        layers = layers.whereLayer("storage").mayOnlyAccessLayers("model", "raft", "protocol", "routing", "node");
+        layers = layers.whereLayer("node")
+                .mayOnlyAccessLayers("model", "raft", "protocol", "routing", "storage.api", "controller");
+        layers = layers.whereLayer("storage.api").mayOnlyAccessLayers("model", "protocol");
+        layers = layers.whereLayer("controller").mayOnlyAccessLayers("model", "protocol");
+        layers = layers.whereLayer("storage").mayOnlyAccessLayers("model", "protocol", "storage.api");
         layers = layers.whereLayer("client").mayOnlyAccessLayers("model", "raft", "protocol", "routing");
         layers = layers.whereLayer("bench").mayOnlyAccessLayers("model", "protocol", "routing", "client");
         layers = layers.whereLayer("server")
-                .mayOnlyAccessLayers("model", "raft", "protocol", "routing", "node", "storage", "client");
+                .mayOnlyAccessLayers(
+                        "model", "raft", "protocol", "routing", "node", "storage.api", "storage", "client");
         layers = layers.whereLayer("verification").mayNotBeAccessedByAnyLayer();
         layers.ensureAllClassesAreContainedInArchitecture().check(MAIN_CLASSES);
     }

@@ -3,8 +3,9 @@ package io.arcstore.verification.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.controller.MemberTree;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.node.NodeOptions;
+import io.arcstore.node.port.NodeOptions;
 import io.arcstore.routing.Operation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
@@ -33,7 +34,7 @@ class IdempotencyKeyTest {
                             1 << 16,
                             MAX_RECORDED_RESULTS,
                             TimeUnit.SECONDS.toNanos(10),
-                            NodeOptions.DEFAULT_TREE_FAN_OUT)));
+                            MemberTree.DEFAULT_FAN_OUT)));
     private final SimulatedClient client = cluster.createClient();
 
     @Test

@@ -3,6 +3,8 @@ package io.arcstore.verification.simulation.cluster;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
+import io.arcstore.controller.ControllerHost;
+import io.arcstore.controller.ManualOrders;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
@@ -13,8 +15,6 @@ import io.arcstore.model.RootDepths;
 import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
-import io.arcstore.node.controller.ControllerHost;
-import io.arcstore.node.controller.ManualOrders;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse.FenceProgress;
 import io.arcstore.protocol.Request;

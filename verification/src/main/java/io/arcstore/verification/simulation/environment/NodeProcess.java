@@ -1,12 +1,12 @@
 package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.node.Node;
-import io.arcstore.node.NodePorts;
-import io.arcstore.node.port.RestartMemory;
+import io.arcstore.node.port.NodePorts;
 import io.arcstore.node.port.Transport;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.storage.api.RestartMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,7 +1,8 @@
 package io.arcstore.verification.simulation.environment;
 
-import io.arcstore.node.port.LogStore;
 import io.arcstore.protocol.DiskSpace;
+import io.arcstore.storage.api.LogStore;
+import io.arcstore.storage.api.LogStore.ReplayListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.LongBuffer;

@@ -2,7 +2,7 @@ package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.model.Interval;
 import io.arcstore.node.Node;
-import io.arcstore.node.NodePorts;
+import io.arcstore.node.port.NodePorts;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -1,6 +1,7 @@
 package io.arcstore.verification.simulation.environment;
 
-import io.arcstore.node.port.RestartMemory;
+import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.RestartMemory.Watermark;
 import org.jspecify.annotations.Nullable;
 
 /** The restart memory of one boot of a host. It survives kills and replaced disks. */

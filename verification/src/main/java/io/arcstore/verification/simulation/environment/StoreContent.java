@@ -1,7 +1,7 @@
 package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.model.Interval;
-import io.arcstore.node.port.StoreOperation;
+import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -7,9 +7,9 @@ import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
-import io.arcstore.node.NodeOptions;
-import io.arcstore.node.port.StoreOperation;
+import io.arcstore.node.port.NodeOptions;
 import io.arcstore.node.store.BufferedStore;
+import io.arcstore.storage.api.StoreOperation;
 import org.junit.jupiter.api.Test;
 
 class BufferedStoreTest {

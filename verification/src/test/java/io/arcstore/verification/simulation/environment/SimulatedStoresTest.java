@@ -3,10 +3,10 @@ package io.arcstore.verification.simulation.environment;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.node.port.DocumentStore;
-import io.arcstore.node.port.DocumentStoreContract;
-import io.arcstore.node.port.LogStore;
-import io.arcstore.node.port.LogStoreContract;
+import io.arcstore.storage.api.DocumentStore;
+import io.arcstore.storage.api.DocumentStoreContract;
+import io.arcstore.storage.api.LogStore;
+import io.arcstore.storage.api.LogStoreContract;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Nested;
 

@@ -3,10 +3,10 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.controller.MemberTree;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Placement;
-import io.arcstore.node.NodeOptions;
-import io.arcstore.node.controller.MemberTree;
+import io.arcstore.node.port.NodeOptions;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.PeerMessage;

@@ -3,7 +3,8 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.node.NodeOptions;
+import io.arcstore.controller.MemberTree;
+import io.arcstore.node.port.NodeOptions;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,7 @@ class ResultBudgetTest extends Scenario {
                         1 << 16,
                         MAX_RECORDED_RESULTS,
                         DEMOTION_NANOS,
-                        NodeOptions.DEFAULT_TREE_FAN_OUT)));
+                        MemberTree.DEFAULT_FAN_OUT)));
     }
 
     @Test

@@ -2,8 +2,9 @@ package io.arcstore.verification.simulation.scenarios;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
+import io.arcstore.controller.MemberTree;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.node.NodeOptions;
+import io.arcstore.node.port.NodeOptions;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftMessage;
@@ -49,7 +50,7 @@ abstract class Scenario {
     static final long DEMOTION_NANOS = 10 * SECOND;
 
     private static final NodeOptions OPTIONS = new NodeOptions(
-            1 << 20, 2048, 1 << 16, 1 << 16, MAX_RECORDED_RESULTS, DEMOTION_NANOS, NodeOptions.DEFAULT_TREE_FAN_OUT);
+            1 << 20, 2048, 1 << 16, 1 << 16, MAX_RECORDED_RESULTS, DEMOTION_NANOS, MemberTree.DEFAULT_FAN_OUT);
 
     /** A change of the arc that a script makes at its critical moment. */
     enum ArcChange {

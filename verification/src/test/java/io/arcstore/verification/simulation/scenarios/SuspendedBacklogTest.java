@@ -4,8 +4,8 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Interval;
-import io.arcstore.node.MemoryBudget;
-import io.arcstore.node.NodeOptions;
+import io.arcstore.node.port.MemoryBudget;
+import io.arcstore.node.port.NodeOptions;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;

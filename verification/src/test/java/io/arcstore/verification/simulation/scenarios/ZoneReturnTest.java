@@ -4,7 +4,8 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.node.NodeOptions;
+import io.arcstore.controller.MemberTree;
+import io.arcstore.node.port.NodeOptions;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import java.util.List;
 import java.util.Objects;
@@ -32,13 +33,7 @@ class ZoneReturnTest extends Scenario {
     ZoneReturnTest() {
         super(ClusterConfig.of(6, ARC_COUNT)
                 .withOptions(new NodeOptions(
-                        32 << 20,
-                        48 << 20,
-                        64 << 20,
-                        512 << 10,
-                        4096,
-                        DEMOTION_NANOS,
-                        NodeOptions.DEFAULT_TREE_FAN_OUT)));
+                        32 << 20, 48 << 20, 64 << 20, 512 << 10, 4096, DEMOTION_NANOS, MemberTree.DEFAULT_FAN_OUT)));
     }
 
     /** The backlogs are below and above the limit of unapplied bytes, and beyond the retained log. */

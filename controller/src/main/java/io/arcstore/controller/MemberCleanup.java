@@ -1,0 +1,79 @@
+package io.arcstore.controller;
+
+import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Ends what waits for a member that is down or gone: moves to it, and its removal. */
+final class MemberCleanup {
+    /** Longer than a restart, which must not cancel the moves to the restarting node. */
+    static final long MOVE_TARGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private final ReportTable reports;
+
+    /** For each leaving node, an arc that involved it at the last scan. While it still does, no scan is needed. */
+    private final Map<String, Long> involvingArcIds = new HashMap<>();
+
+    MemberCleanup(ReportTable reports) {
+        this.reports = reports;
+    }
+
+    /** Sends an arc back to its current owners when a node that it was to gain is down. It is planned again afterwards. */
+    void supersedeMovesToDownNodes(TopologyDraft draft) {
+        Set<String> downNodeIds = draft.getBase().getCluster().members().stream()
+                .filter(member -> reports.isDown(member.id(), member.isLeaving() ? 0 : MOVE_TARGET_TIMEOUT_NANOS))
+                .map(Member::id)
+                .collect(Collectors.toSet());
+        if (downNodeIds.isEmpty()) {
+            return;
+        }
+        for (Placement committedRow : draft.getBase().getPlacements()) {
+            if (committedRow.move() != null && !draft.isFull()) {
+                Placement row = draft.getRow(committedRow.arc().id());
+                List<String> owners = row.arc().owners();
+                if (row.getTargetOwners().stream()
+                        .anyMatch(nodeId -> downNodeIds.contains(nodeId) && !owners.contains(nodeId))) {
+                    draft.orderMove(row.arc().id(), owners);
+                }
+            }
+        }
+    }
+
+    /** Bans a leaving node that no arc involves, once it has deleted its replicas or is down and never will. */
+    void banEmptyLeavingNodes(TopologyDraft draft) {
+        Topology topology = draft.getBase();
+        List<String> candidateIds = topology.getCluster().members().stream()
+                .filter(member -> member.isLeaving() && owesNoCleanup(member.id()))
+                .map(Member::id)
+                .filter(nodeId -> !isKnownToBeInvolved(topology, nodeId))
+                .toList();
+        if (candidateIds.isEmpty()) {
+            return;
+        }
+        involvingArcIds.clear();
+        for (Placement row : topology.getPlacements()) {
+            Long arcId = row.arc().id();
+            row.getInvolvedNodes().forEach(nodeId -> involvingArcIds.put(nodeId, arcId));
+        }
+        candidateIds.stream()
+                .filter(nodeId -> !involvingArcIds.containsKey(nodeId))
+                .forEach(draft::banMember);
+    }
+
+    private boolean owesNoCleanup(String nodeId) {
+        NodeReport report = reports.findReport(nodeId);
+        return reports.isDown(nodeId, 0)
+                || (report != null && report.replicaCount() == 0 && report.backlogRecords() == 0);
+    }
+
+    private boolean isKnownToBeInvolved(Topology topology, String nodeId) {
+        Long arcId = involvingArcIds.get(nodeId);
+        return arcId != null && topology.getPlacement(arcId).getInvolvedNodes().contains(nodeId);
+    }
+}

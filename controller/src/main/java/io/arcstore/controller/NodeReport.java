@@ -1,0 +1,20 @@
+package io.arcstore.controller;
+
+import io.arcstore.model.format.OptionalField;
+import io.arcstore.protocol.DiskSpace;
+import io.arcstore.protocol.EncodedReport;
+import io.arcstore.protocol.ReplicaStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of an {@link EncodedReport}.
+ *
+ * @param replicaCount how many replicas the node holds, led or not
+ * @param ledArcs the replicas that lead their arcs
+ */
+public record NodeReport(
+        long backlogRecords,
+        int replicaCount,
+        List<ReplicaStatus> ledArcs,
+        @OptionalField(1) @Nullable DiskSpace diskSpace) {}

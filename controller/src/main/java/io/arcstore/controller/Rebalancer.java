@@ -1,0 +1,134 @@
+package io.arcstore.controller;
+
+import io.arcstore.model.ClusterState;
+import io.arcstore.model.planner.HashRanges;
+import io.arcstore.model.planner.Plan;
+import io.arcstore.protocol.ControllerRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the planner runs and which of its plans are carried out.
+ *
+ * <p>All moves of a plan are ordered, however many: that keeps the backlog exact and the plan intact across a failover.
+ * The receivers bound how many of them copy at a time.
+ */
+final class Rebalancer {
+    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The pause after a plan is at least this many times its duration. */
+    private static final int PAUSE_RATIO = 4;
+
+    /** A plan also takes long when this process is paused during it. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** Nodes that join within this time of each other share one plan, which moves no replica twice. */
+    private static final long JOIN_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Sizes are reported at different times, so a burst of writes looks like an imbalance for a few reports. */
+    private static final long MIN_IMBALANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** After this time plans rely on estimates, so that an arc without a leader does not hold up the others. */
+    private static final long EXACT_SIZES_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final ControllerHost host;
+    private final ReportTable reports;
+
+    /** Only a preference, which a failover may lose: without it the emptiest nodes receive the replicas. */
+    private final List<ControllerRequest.ReplaceNode> replacements = new ArrayList<>();
+
+    private @Nullable PlanOrders orders;
+    private PlanTask.@Nullable Result lastResult;
+    private boolean isPlanning;
+    private long nextPlanNanos;
+    private long lastBalancedNanos;
+    private long lastExactNanos;
+
+    /** The last change of the cluster state after which a plan found nothing left to do. */
+    private long completedClusterEpoch;
+
+    Rebalancer(ControllerHost host, ReportTable reports) {
+        this.host = host;
+        this.reports = reports;
+        nextPlanNanos = host.getScheduler().getNanos();
+        lastBalancedNanos = nextPlanNanos;
+        lastExactNanos = nextPlanNanos;
+    }
+
+    void onMemberChange(ControllerRequest.MemberChange change) {
+        nextPlanNanos = getNanos() + (change instanceof ControllerRequest.AddNodes ? JOIN_WINDOW_NANOS : 0);
+        if (change instanceof ControllerRequest.ReplaceNode replacement) {
+            replacements.removeIf(earlier -> earlier.oldNodeId().equals(replacement.oldNodeId())
+                    || host.getTopology().findMember(earlier.oldNodeId()) == null);
+            replacements.add(replacement);
+        }
+    }
+
+    /** Adds the next orders of the current plan to {@code draft}, or starts the next plan when it is due. */
+    void addOrders(TopologyDraft draft) {
+        if (draft.getBase().getCluster().updatedEpoch() == completedClusterEpoch) {
+            draft.setRebalancing(false);
+        }
+        if (orders != null) {
+            orders = orders.addTo(draft) ? null : orders;
+        } else if (!isPlanning && getNanos() - nextPlanNanos >= 0 && reports.isEveryMemberKnown(0)) {
+            isPlanning = true;
+            long startNanos = getNanos();
+            PlanTask task = new PlanTask(draft.getBase(), reports, replacements);
+            PlanTask.Result previous = lastResult;
+            host.compute(() -> task.computePlan(previous), result -> {
+                lastResult = result;
+                isPlanning = false;
+                delayNextPlan(result.topology().getCluster(), getNanos() - startNanos);
+                acceptPlan(result);
+            });
+        }
+    }
+
+    private void delayNextPlan(ClusterState cluster, long durationNanos) {
+        long pauseNanos = Math.max(
+                cluster.isRebalancing() ? 0 : INTERVAL_NANOS, Math.min(PAUSE_RATIO * durationNanos, MAX_PAUSE_NANOS));
+        nextPlanNanos = getNanos() + Math.max(pauseNanos, nextPlanNanos - getNanos());
+    }
+
+    private void acceptPlan(PlanTask.Result result) {
+        long nowNanos = getNanos();
+        Plan plan = result.plan();
+        ClusterState cluster = result.topology().getCluster();
+        if (plan.moves().isEmpty()) {
+            lastBalancedNanos = nowNanos;
+        }
+        if (result.areSizesExact()) {
+            lastExactNanos = nowNanos;
+        } else if (nowNanos - lastExactNanos < EXACT_SIZES_TIMEOUT_NANOS) {
+            return;
+        }
+        if (plan.moves().isEmpty()
+                || cluster.isRebalancing()
+                || movesNewPiece(result)
+                || nowNanos - lastBalancedNanos >= MIN_IMBALANCE_NANOS) {
+            orders = plan.isEmpty() ? null : new PlanOrders(result.topology(), plan, reports);
+        }
+        // A member that has never reported may still be starting, and its share is then still to be moved.
+        if (plan.moves().isEmpty()
+                && plan.splits().isEmpty()
+                && !result.hasPendingOrders()
+                && reports.isEveryMemberKnown(MemberCleanup.MOVE_TARGET_TIMEOUT_NANOS)) {
+            completedClusterEpoch = cluster.updatedEpoch();
+        }
+    }
+
+    /** A piece that has not moved since its split shares its nodes with its siblings, and grows while it waits. */
+    private static boolean movesNewPiece(PlanTask.Result result) {
+        return result.plan().moves().stream()
+                .map(move -> result.topology().getPlacement(move.arcId()).arc())
+                .anyMatch(arc -> arc.splitEpoch() > arc.moveEpoch()
+                        && HashRanges.findBoundaryInsideRoot(arc.extent()).isPresent());
+    }
+
+    private long getNanos() {
+        return host.getScheduler().getNanos();
+    }
+}

@@ -1,0 +1,105 @@
+package io.arcstore.controller;
+
+import io.arcstore.controller.split.ArcReport;
+import io.arcstore.controller.split.LoadSummary;
+import io.arcstore.controller.split.RequestedSplit;
+import io.arcstore.controller.split.RootSplitter;
+import io.arcstore.controller.split.SplitProposal;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Feeds the reports to the {@link RootSplitter}, and orders the splits that it or an operator proposes. */
+final class SplitOrders {
+    private final ControllerHost host;
+    private final ReportTable reports;
+    private final RootSplitter splitter;
+    private final Map<Long, SplitProposal> proposals = new TreeMap<>();
+    private boolean isSummarizing;
+    private long nextSurveyNanos;
+
+    SplitOrders(ControllerHost host, ReportTable reports) {
+        this.host = host;
+        this.reports = reports;
+        splitter = new RootSplitter(host.getScheduler(), host::call, this::addAutomaticProposal);
+        nextSurveyNanos = host.getScheduler().getNanos();
+    }
+
+    /** Orders the proposed splits, dropping those of arcs that have changed or are changing, and surveys when due. */
+    void addOrders(TopologyDraft draft) {
+        proposals.forEach((arcId, proposal) -> {
+            Placement row = draft.getRow(arcId);
+            if (!draft.isFull()
+                    && !row.isChanging()
+                    && row.arc().splitEpoch() == proposal.arc().splitEpoch()
+                    && reports.findCurrentReport(row) != null) {
+                draft.orderSplit(arcId, proposal.factory()::apply);
+            }
+        });
+        proposals.clear();
+        if (!isSummarizing && host.getScheduler().getNanos() - nextSurveyNanos >= 0 && reports.isEveryMemberKnown(0)) {
+            startSurvey(draft.getBase());
+        }
+    }
+
+    Response advanceRequest(ControllerRequest.SplitRoot request) {
+        Topology topology = host.getTopology();
+        try {
+            RequestedSplit split = new RequestedSplit(topology, request.coordinate(), this::addProposal);
+            boolean isComplete = switch (request.layout()) {
+                case ControllerRequest.Stripes stripes -> split.advanceToStripes(stripes.count());
+                case ControllerRequest.Boundaries boundaries -> split.advanceToBoundaries(boundaries.children());
+                case ControllerRequest.EqualPieces pieces ->
+                    split.advanceToPieces(pieces.count(), this::findReport, splitter);
+            };
+            return new ControllerResponse.SplitProgress(topology.getEpoch(), isComplete);
+        } catch (ArcstoreException refusal) {
+            return TopologyWriter.toRefusal(refusal);
+        }
+    }
+
+    ControllerResponse.RootRanking rankRoots() {
+        return splitter.rankRoots();
+    }
+
+    private void startSurvey(Topology topology) {
+        isSummarizing = true;
+        List<ReportTable.ArcEntry> entries = reports.copyArcEntries();
+        host.compute(
+                () -> new LoadSummary(
+                        topology, entries.stream().map(SplitOrders::toReport).toList()),
+                summary -> {
+                    isSummarizing = false;
+                    nextSurveyNanos = host.getScheduler().getNanos() + RootSplitter.INTERVAL_NANOS;
+                    splitter.surveyArcs(summary);
+                });
+    }
+
+    private void addAutomaticProposal(SplitProposal proposal) {
+        if (!host.getTopology().getCluster().isDraining()) {
+            addProposal(proposal);
+        }
+    }
+
+    private void addProposal(SplitProposal proposal) {
+        proposals.put(proposal.arc().id(), proposal);
+    }
+
+    private Optional<ArcReport> findReport(long arcId) {
+        return Optional.of(host.getTopology().getPlacement(arcId))
+                .filter(row -> !row.isChanging())
+                .map(reports::findCurrentReport)
+                .map(SplitOrders::toReport);
+    }
+
+    private static ArcReport toReport(ReportTable.ArcEntry entry) {
+        return new ArcReport(entry.status(), entry.writesPerSecond());
+    }
+}

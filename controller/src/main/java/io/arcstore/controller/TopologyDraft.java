@@ -1,0 +1,257 @@
+package io.arcstore.controller;
+
+import io.arcstore.model.AccessToken;
+import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.ClusterState;
+import io.arcstore.model.ClusterVersion;
+import io.arcstore.model.Fence;
+import io.arcstore.model.Member;
+import io.arcstore.model.Move;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Split;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The next epoch while it is being edited. Every edit of a row keeps the invariants of {@link Placement}. */
+final class TopologyDraft {
+    /** Every node decodes, stores and relays an epoch on its event loop, so a larger change is spread over several. */
+    static final int MAX_ROWS = 512;
+
+    private final Topology base;
+    private final Map<Long, Placement> changedRows = new TreeMap<>();
+    private ClusterSettings settings;
+    private List<Member> members;
+    private List<String> removedNodeIds;
+    private List<String> removedAddresses;
+    private final Set<String> drainedNodeIds;
+    private boolean isRebalancing;
+    private List<AccessToken> tokens;
+    private @Nullable ClusterVersion version;
+    private long nextArcId;
+
+    TopologyDraft(Topology base) {
+        this.base = base;
+        ClusterState cluster = base.getCluster();
+        settings = cluster.settings();
+        members = cluster.members();
+        removedNodeIds = cluster.removedNodeIds();
+        removedAddresses = cluster.removedAddresses();
+        drainedNodeIds = new LinkedHashSet<>(cluster.drainedNodeIds());
+        isRebalancing = cluster.isRebalancing();
+        tokens = cluster.tokens();
+        version = cluster.version();
+    }
+
+    /** Returns the topology without the edits. */
+    Topology getBase() {
+        return base;
+    }
+
+    long getEpoch() {
+        return base.getEpoch() + 1;
+    }
+
+    Placement getRow(long arcId) {
+        return Objects.requireNonNullElseGet(changedRows.get(arcId), () -> base.getPlacement(arcId));
+    }
+
+    boolean isEmpty() {
+        return changedRows.isEmpty() && !isClusterChanged();
+    }
+
+    /** Returns whether further rows should wait for the next epoch. */
+    boolean isFull() {
+        return changedRows.size() >= MAX_ROWS;
+    }
+
+    TopologyDelta toDelta() {
+        return new TopologyDelta(
+                base.getClusterId(),
+                base.getEpoch(),
+                getEpoch(),
+                isClusterChanged() ? createCluster(getEpoch()) : null,
+                List.copyOf(changedRows.values()));
+    }
+
+    void setSettings(ClusterSettings newSettings) {
+        settings = newSettings;
+    }
+
+    /** Replaces the members, which leaves a backlog until the planner has dealt with the difference. */
+    void setMembers(List<Member> newMembers) {
+        isRebalancing |= !newMembers.equals(members);
+        members = List.copyOf(newMembers);
+    }
+
+    void setTokens(List<AccessToken> newTokens) {
+        tokens = List.copyOf(newTokens);
+    }
+
+    /** Never lowers a version, so a delayed finalization cannot undo a later one. */
+    void raiseVersion(ClusterVersion target) {
+        ClusterVersion current = base.getCluster().getVersion();
+        version = new ClusterVersion(
+                Math.max(current.enabled(), target.enabled()), Math.max(current.required(), target.required()));
+    }
+
+    void setRebalancing(boolean newIsRebalancing) {
+        isRebalancing = newIsRebalancing;
+    }
+
+    void banMember(String nodeId) {
+        removedAddresses = Stream.concat(
+                        removedAddresses.stream(),
+                        members.stream()
+                                .filter(member -> member.id().equals(nodeId))
+                                .map(Member::address))
+                .toList();
+        members = members.stream().filter(member -> !member.id().equals(nodeId)).toList();
+        removedNodeIds = joinDistinct(removedNodeIds, List.of(nodeId));
+    }
+
+    void addDrainedNodes(List<String> nodeIds) {
+        drainedNodeIds.addAll(nodeIds);
+    }
+
+    void clearDrainedNodes() {
+        drainedNodeIds.clear();
+    }
+
+    /** Returns whether the drain state asks for the opposite of the fence that {@code row} has ordered. */
+    boolean needsFenceOrder(Placement row) {
+        return row.desiredFence().isClosed()
+                ? drainedNodeIds.isEmpty()
+                : !drainedNodeIds.isEmpty() && requiresFence(row.arc().id(), row.getInvolvedNodes());
+    }
+
+    /**
+     * Adopts a reported descriptor unless the row has that revision, and clears the orders that it has completed. The
+     * {@code pieces} of a completed split are added in the same epoch, so that the rows always cover every position.
+     */
+    void foldDescriptor(Arc arc, List<Arc> pieces) {
+        Placement row = getRow(arc.id());
+        if (arc.revision() <= row.arc().revision()) {
+            return;
+        }
+        Move move = row.move() != null && row.move().epoch() > arc.moveEpoch() ? row.move() : null;
+        Split split = row.split() != null && row.split().epoch() > arc.splitEpoch() ? row.split() : null;
+        putRow(new Placement(getEpoch(), arc, row.preferredLeader(), row.desiredFence(), move, split));
+        if (arc.splitEpoch() > row.arc().splitEpoch()) {
+            for (Arc piece : pieces) {
+                putRow(new Placement(getEpoch(), piece, row.preferredLeader(), row.desiredFence(), null, null));
+            }
+        }
+    }
+
+    void orderFence(long arcId, boolean isClosed) {
+        Placement row = getRow(arcId);
+        if (row.desiredFence().isClosed() != isClosed) {
+            Fence fence = new Fence(getEpoch(), isClosed);
+            putRow(new Placement(getEpoch(), row.arc(), row.preferredLeader(), fence, row.move(), row.split()));
+        }
+    }
+
+    /**
+     * Orders a move, which supersedes a pending one. If the arc would gain a replica on a drained node and has not
+     * reported a closed fence, it orders the fence instead and returns false.
+     */
+    boolean orderMove(long arcId, List<String> targetOwners) {
+        Placement row = getRow(arcId);
+        if (row.split() != null) {
+            throw new IllegalStateException("cannot move arc " + arcId + " during " + row.split());
+        }
+        List<String> gainedNodes = targetOwners.stream()
+                .filter(nodeId -> !row.getInvolvedNodes().contains(nodeId))
+                .toList();
+        if (requiresFence(arcId, gainedNodes) && (!row.desiredFence().isClosed() || row.isFencePending())) {
+            orderFence(arcId, true);
+            return false;
+        }
+        List<String> supersededNodes =
+                row.move() == null ? List.of() : row.move().involvedNodes();
+        Move move = new Move(getEpoch(), List.copyOf(targetOwners), joinDistinct(supersededNodes, targetOwners));
+        String leader = targetOwners.contains(row.preferredLeader()) ? row.preferredLeader() : targetOwners.getFirst();
+        putRow(new Placement(getEpoch(), row.arc(), leader, row.desiredFence(), move, null));
+        return true;
+    }
+
+    /** Sets the preferred leader, if {@code nodeId} is one of the target owners. */
+    void preferLeader(long arcId, String nodeId) {
+        Placement row = getRow(arcId);
+        if (!row.preferredLeader().equals(nodeId) && row.getTargetOwners().contains(nodeId)) {
+            putRow(new Placement(getEpoch(), row.arc(), nodeId, row.desiredFence(), row.move(), row.split()));
+        }
+    }
+
+    /** Orders the split that {@code factory} creates for this epoch and for the next unused arc ids. */
+    void orderSplit(long arcId, SplitFactory factory) {
+        Placement row = getRow(arcId);
+        if (row.isChanging() || arcId == Arc.CONTROLLER_ID) {
+            throw new IllegalStateException("cannot split " + row);
+        }
+        if (nextArcId == 0) {
+            nextArcId = findNextArcId();
+        }
+        Split split = factory.createSplit(getEpoch(), nextArcId);
+        nextArcId += split.getReservedIdCount();
+        putRow(new Placement(getEpoch(), row.arc(), row.preferredLeader(), row.desiredFence(), null, split));
+    }
+
+    /** An id that a completed split reserved but did not use never named an arc, so it may be reserved again. */
+    private long findNextArcId() {
+        long arcId = 1;
+        for (Placement row : base.getPlacements()) {
+            arcId = Math.max(arcId, row.arc().id() + 1);
+            if (row.split() != null) {
+                arcId = Math.max(arcId, row.split().firstArcId() + row.split().getReservedIdCount());
+            }
+        }
+        return arcId;
+    }
+
+    /** Returns whether an arc with replicas on {@code nodeIds} must refuse writes. */
+    private boolean requiresFence(long arcId, List<String> nodeIds) {
+        return arcId != Arc.CONTROLLER_ID && !Collections.disjoint(drainedNodeIds, nodeIds);
+    }
+
+    private void putRow(Placement row) {
+        changedRows.put(row.arc().id(), row);
+    }
+
+    private boolean isClusterChanged() {
+        return !createCluster(base.getCluster().updatedEpoch()).equals(base.getCluster());
+    }
+
+    private ClusterState createCluster(long updatedEpoch) {
+        return new ClusterState(
+                updatedEpoch,
+                settings,
+                members,
+                removedNodeIds,
+                List.copyOf(drainedNodeIds),
+                isRebalancing,
+                tokens,
+                version,
+                base.getCluster().recoveries(),
+                removedAddresses);
+    }
+
+    private static List<String> joinDistinct(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).distinct().toList();
+    }
+
+    /** A split whose epoch and arc ids are not yet assigned. */
+    interface SplitFactory {
+        Split createSplit(long epoch, long firstArcId);
+    }
+}

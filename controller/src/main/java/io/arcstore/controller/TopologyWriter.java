@@ -1,0 +1,103 @@
+package io.arcstore.controller;
+
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Response;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Commits edits of the topology one epoch at a time, during one term of the controller. An edit runs on the latest
+ * topology when its turn comes, and the commit is conditional on that epoch, so whatever the edit checked still holds.
+ */
+final class TopologyWriter {
+    /** Further edits are refused with OVERLOADED. */
+    private static final int MAX_QUEUED_EDITS = 1024;
+
+    private final ControllerHost host;
+    private final long term;
+    private final Queue<QueuedEdit> queue = new ArrayDeque<>();
+    private boolean isCommitting;
+
+    TopologyWriter(ControllerHost host, long term) {
+        this.host = host;
+        this.term = term;
+    }
+
+    boolean isLeading() {
+        return host.getControllerTerm() == term;
+    }
+
+    boolean isIdle() {
+        return !isCommitting;
+    }
+
+    /**
+     * Queues an edit, which may refuse by throwing {@link ArcstoreException}. An edit that changes nothing still commits
+     * an epoch: only that proves that this node has the latest topology, and that no earlier commit will land later.
+     */
+    void submit(Consumer<TopologyDraft> edit, LongConsumer onCommitted, Consumer<Response.Refusal> onFailed) {
+        if (queue.size() >= MAX_QUEUED_EDITS) {
+            onFailed.accept(Response.Refusal.of(
+                    ErrorCode.OVERLOADED, "the controller has " + queue.size() + " topology changes queued"));
+            return;
+        }
+        queue.add(new QueuedEdit(edit, onCommitted, onFailed));
+        commitQueuedEdits();
+    }
+
+    /** Commits a draft of the latest topology while the writer is idle. Its author repeats what did not commit. */
+    void commitIfChanged(TopologyDraft draft) {
+        if (!draft.isEmpty()) {
+            commit(draft, epoch -> {}, refusal -> {});
+        }
+    }
+
+    /** Returns the latest topology with {@code edit} applied, or throws {@link ArcstoreException}. */
+    TopologyDraft createDraft(Consumer<TopologyDraft> edit) {
+        if (!isLeading()) {
+            throw new ArcstoreException(
+                    ErrorCode.NOT_OWNER, "node " + host.getNodeId() + " no longer leads the controller");
+        }
+        TopologyDraft draft = new TopologyDraft(host.getTopology());
+        edit.accept(draft);
+        return draft;
+    }
+
+    static Response.Refusal toRefusal(ArcstoreException refusal) {
+        return Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage()));
+    }
+
+    private void commitQueuedEdits() {
+        while (!isCommitting && !queue.isEmpty()) {
+            QueuedEdit queued = queue.remove();
+            TopologyDraft draft;
+            try {
+                draft = createDraft(queued.edit());
+            } catch (ArcstoreException refusal) {
+                queued.onFailed().accept(toRefusal(refusal));
+                continue;
+            }
+            commit(draft, queued.onCommitted(), queued.onFailed());
+        }
+    }
+
+    private void commit(TopologyDraft draft, LongConsumer onCommitted, Consumer<Response.Refusal> onFailed) {
+        isCommitting = true;
+        host.commit(draft.toDelta(), isCommitted -> {
+            isCommitting = false;
+            if (isCommitted) {
+                onCommitted.accept(draft.getEpoch());
+            } else {
+                onFailed.accept(Response.Refusal.of(
+                        ErrorCode.OUTCOME_UNKNOWN, "the commit of epoch " + draft.getEpoch() + " was not confirmed"));
+            }
+            commitQueuedEdits();
+        });
+    }
+
+    private record QueuedEdit(
+            Consumer<TopologyDraft> edit, LongConsumer onCommitted, Consumer<Response.Refusal> onFailed) {}
+}

@@ -1,0 +1,24 @@
+package io.arcstore.storage.api;
+
+import io.arcstore.model.StoredDocument;
+import java.util.List;
+
+/**
+ * Documents that are collected beside the store and then added to it in one step, at a fraction of the cost of writing
+ * them. Until then no read sees them and a restart discards them. It ends with {@link #commit} or {@link #abort}.
+ */
+public interface DocumentImport {
+    /** Adds documents in ascending order, after all earlier ones. Only {@link #abort} may precede {@code onAppended}. */
+    void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended);
+
+    /** Returns whether an append has found the disk full, after which only {@link #abort} is allowed. */
+    boolean isOutOfSpace();
+
+    /**
+     * After the last append, adds the documents to the store and to the usage of their arc, in call order with the writes. None of their
+     * positions may hold a document. Unlike a write, they can survive a crash that loses earlier, unflushed batches.
+     */
+    void commit();
+
+    void abort();
+}

@@ -1,0 +1,61 @@
+package io.arcstore.storage.api;
+
+import io.arcstore.model.Usage;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+
+/**
+ * The applied state of all arcs of a node: documents by lane and position, and metadata by key. Writes, snapshots and
+ * flushes take effect in call order. After a crash it holds a prefix of the written batches that includes everything
+ * flushed. A failed write stops the node.
+ *
+ * <p>Damage to its files does not. The store marks the positions whose content it has lost as damaged, durably, and a
+ * {@link StoreView} refuses to read them. Each {@link StoreOperation.DocumentChange} removes the mark from its positions.
+ */
+public interface DocumentStore extends StoreReader {
+    /** A read of a view that holds exactly the first {@code batchCount} batches written since the store was opened. */
+    interface VersionedRead<T> {
+        T run(StoreView view, long batchCount);
+    }
+
+    /** Like {@link #read}, for a task that needs to know which batches it sees. */
+    <T> void readVersioned(VersionedRead<T> task, Consumer<T> callback);
+
+    @Override
+    default <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
+        readVersioned((view, _) -> task.apply(view), callback);
+    }
+
+    /** Passes each metadata key and value to {@code consumer}, in unsigned key order. It is called before any write. */
+    void loadMetadata(BiConsumer<byte[], byte[]> consumer);
+
+    /** Writes {@code batch} atomically. Callbacks run in call order, once reads see the batch. */
+    void write(List<StoreOperation> batch, Runnable onWritten);
+
+    /** Starts a bulk load of documents of one arc. */
+    DocumentImport startImport(long arcId, int lane);
+
+    /** Makes all earlier writes durable. */
+    void flush(Runnable onDurable);
+
+    /** Opens a snapshot of exactly the batches passed to {@link #write} so far. */
+    StoreSnapshot openSnapshot();
+
+    /** Returns the usage of a tracked arc, as of the batches written; zero if it is not tracked. */
+    Usage getUsage(long arcId);
+
+    /** Returns false while {@link #getUsage} is only an estimate, because the store is still measuring the arc. */
+    boolean isUsageExact(long arcId);
+
+    /** Returns whether any position is marked as damaged, as of the batches written. */
+    boolean hasDamage();
+
+    /**
+     * Reads every file at up to {@code bytesPerSecond} and marks what is unreadable. {@code callback} then gets the number of
+     * damaged files. A call does not wait for an earlier one with a lower rate.
+     */
+    void verifyFiles(long bytesPerSecond, IntConsumer callback);
+}

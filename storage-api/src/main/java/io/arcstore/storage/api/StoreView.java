@@ -1,0 +1,22 @@
+package io.arcstore.storage.api;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consistent state of the documents. It is valid only inside the task that received it. A lookup or a step of a cursor
+ * throws {@link DamagedDataException} if its answer depends on a position that is unreadable or marked as damaged.
+ */
+public interface StoreView {
+    @Nullable
+    StoredDocument findDocument(int lane, Position position);
+
+    /** Opens a cursor before the first document of a non-empty {@code interval}, in the given direction. */
+    DocumentCursor openCursor(int lane, Interval interval, boolean isDescending);
+
+    /** Returns the lowest part of a non-empty {@code interval} that is marked as damaged, or null. */
+    @Nullable
+    Interval findDamagedInterval(int lane, Interval interval);
+}
