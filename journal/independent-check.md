@@ -21,7 +21,7 @@ new code exported the same documents, to old and new clients, continued an old c
 
 **Gaps in the tests.**
 
-- None of 200 seeds sent a `ReadSinglePiece`: a first page has two scans, and the long scans never had a cursor. Now 83 of 400 do.
+- None of 200 seeds sent a `ReadSinglePartition`: a first page has two scans, and the long scans never had a cursor. Now 83 of 400 do.
 - With seals dropped in a split, the scenario for that case still passed, because its coordinator learned of the split first.
 - The resolver, the leader's barrier and the overlay had no planted bug.
 - The deletion of a replica by a stale topology ([seed 75714](simulator-bugs.md)) needs no restart: delayed epochs suffice. The fix covers that,

@@ -17,7 +17,7 @@ own proof covers everything except the loss of a majority of instances. The pric
 
 ## When a majority has restarted
 
-`Ballot` has two further outcomes. `SURVIVORS` applies when every possible commit included an instance that is still running.
+`VoteTracker` has two further outcomes. `SURVIVORS` applies when every possible commit included an instance that is still running.
 `ALL_NODES` needs every node that may hold a replica.
 
 - We first meant `ALL_NODES` to need only the voters. Counterexample: B is demoted, then promoted, and A and B commit a write.

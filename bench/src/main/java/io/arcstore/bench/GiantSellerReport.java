@@ -20,7 +20,7 @@ public record GiantSellerReport(
         Deletion deletion,
         long wrongAnswerCount) {
     /**
-     * The seller's pieces and the applied writes, during the traffic after the growth.
+     * The seller's partitions and the applied writes, during the traffic after the growth.
      *
      * @param maxSellerWriteShare the largest fraction of the seller's writes that one node applied
      * @param busiestNodeRatio the writes that the busiest node applied, as a multiple of the mean

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * nodes then apply writes, forces further splits under a cursor, and deletes the orders. Used once.
  */
 final class GiantSellerScenario {
-    private static final int FORCED_PIECE_COUNT = 4;
+    private static final int FORCED_PARTITION_COUNT = 4;
     private static final Duration SPLIT_TIMEOUT = Duration.ofMinutes(2);
 
     private final ArcstoreClient client;
@@ -90,7 +90,7 @@ final class GiantSellerScenario {
                 .filter(root -> topology.countArcs(rootEncoder.apply(root)) > 1)
                 .count();
 
-        progress.println("paging through the orders during " + FORCED_PIECE_COUNT + " further splits");
+        progress.println("paging through the orders during " + FORCED_PARTITION_COUNT + " further splits");
         var splits = startTask(this::forceSplits);
         cursorCheck.repeatUntil(splits::isDone);
         splits.join();
@@ -113,10 +113,10 @@ final class GiantSellerScenario {
         return marketplace.dataset().streamRoots(settings.getShard()).filter(root -> !root.equals(Root.TOP_SELLER));
     }
 
-    /** Cuts at random orders, and returns the epoch in which the pieces exist. */
+    /** Cuts at random orders, and returns the epoch in which the partitions exist. */
     private long forceSplits() throws InterruptedException {
         long[] ids = marketplace.checker().getAcknowledgedOrderIds(Root.TOP_SELLER);
-        List<String> children = random.ints(FORCED_PIECE_COUNT, 0, ids.length)
+        List<String> children = random.ints(FORCED_PARTITION_COUNT, 0, ids.length)
                 .mapToObj(index -> Keys.toPath(ids[index]))
                 .toList();
         var request = new ControllerRequest.SplitRoot(seller, new ControllerRequest.Boundaries(children));

@@ -45,14 +45,17 @@ final class SpreadMeter {
     }
 
     GiantSellerReport.Spread summarize() {
-        List<Arc> pieces = previous.topology().getArcIndex().findOverlapping(seller);
+        List<Arc> partitions = previous.topology().getArcIndex().findOverlapping(seller);
         LongSummaryStatistics ofSeller =
                 sellerWrites.values().stream().collect(Collectors.summarizingLong(count -> count));
         LongSummaryStatistics ofAll = allWrites.values().stream().collect(Collectors.summarizingLong(count -> count));
         return new GiantSellerReport.Spread(
-                pieces.size(),
-                pieces.stream().filter(arc -> arc.extent().stripe() != null).count(),
-                pieces.stream().flatMap(arc -> arc.owners().stream()).distinct().count(),
+                partitions.size(),
+                partitions.stream().filter(arc -> arc.extent().stripe() != null).count(),
+                partitions.stream()
+                        .flatMap(arc -> arc.owners().stream())
+                        .distinct()
+                        .count(),
                 (double) ofSeller.getMax()
                         * previous.topology().getSettings().replicationFactor()
                         / (double) ofSeller.getSum(),

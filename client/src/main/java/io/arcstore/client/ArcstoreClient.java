@@ -78,14 +78,14 @@ public interface ArcstoreClient extends AutoCloseable {
     CompletableFuture<AccessToken> resolveTokenAsync(String token, long minEpoch);
 
     /**
-     * Sends {@code request} once to {@code node}: a member id, or {@code host:port}. A {@link Response.Refusal} is a
+     * Sends {@code request} once to {@code node}: a member id, or {@code host:port}. A {@link Response.ErrorResponse} is a
      * normal result here. Its code is UNAVAILABLE if the request was not sent, and OUTCOME_UNKNOWN if it had no answer.
      */
     CompletableFuture<Response> callNodeAsync(String node, Request request, Duration timeout);
 
     /**
      * Sends {@code request} to the leader of the controller, and repeats it after a leader change or a lost connection,
-     * so it must be idempotent. A {@link Response.Refusal} is a normal result here, also after the timeout.
+     * so it must be idempotent. A {@link Response.ErrorResponse} is a normal result here, also after the timeout.
      */
     CompletableFuture<Response> callControllerAsync(ControllerRequest request, Duration timeout);
 

@@ -77,7 +77,7 @@ final class LocationQuery {
         reportsByNode.put(report.member().id(), report);
         for (ReplicaStatus replica : report.getReplicas()) {
             router.learnDescriptor(replica.arc());
-            replica.lastSplitPieces().forEach(router::learnDescriptor);
+            replica.lastSplitChildren().forEach(router::learnDescriptor);
         }
     }
 

@@ -129,8 +129,8 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private void onHelloReply(HelloReply reply) {
         if (reply instanceof HelloReply.Refused refused) {
             closeSocket();
-            Response refusal = Response.Refusal.of(refused.code(), refused.message());
-            queuedRequests.forEach(frame -> router.onResponse(frame.callId(), refusal));
+            Response errorResponse = Response.ErrorResponse.of(refused.code(), refused.message());
+            queuedRequests.forEach(frame -> router.onResponse(frame.callId(), errorResponse));
         } else {
             version = ((HelloReply.Accepted) reply).version();
             isAccepted = true;
@@ -191,9 +191,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
             while (output.writerIndex() < OUTPUT_BUFFER_BYTES / 2 && !queuedRequests.isEmpty()) {
                 RequestFrame frame = queuedRequests.remove();
                 if (!FormatVersions.isSupported(frame.request(), version)) {
-                    Response refusal = Response.Refusal.of(
+                    Response errorResponse = Response.ErrorResponse.of(
                             ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(frame.request()));
-                    eventLoop.execute(() -> router.onResponse(frame.callId(), refusal));
+                    eventLoop.execute(() -> router.onResponse(frame.callId(), errorResponse));
                 } else if (router.confirmSending(frame.callId())) {
                     Frames.writeFrame(Frames.REQUEST, frame, output);
                     isAwaitingInput = true;

@@ -63,8 +63,9 @@ final class StatusQuery {
     private CompletableFuture<ClusterStatus> collectNewestReports() {
         return collectReports().thenCompose(status -> {
             for (CompletableFuture<Response> response : responsesByAddress.values()) {
-                if (response.join() instanceof Response.Refusal refusal && refusal.code() == ErrorCode.FORBIDDEN) {
-                    throw new ArcstoreException(refusal.code(), refusal.message());
+                if (response.join() instanceof Response.ErrorResponse errorResponse
+                        && errorResponse.code() == ErrorCode.FORBIDDEN) {
+                    throw new ArcstoreException(errorResponse.code(), errorResponse.message());
                 }
             }
             Topology known = status.topology();

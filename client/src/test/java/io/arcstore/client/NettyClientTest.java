@@ -112,9 +112,9 @@ class NettyClientTest {
 
     @Test
     void silentNodeEndsTheHandshakeWithoutReceivingARequest() {
-        Response.Refusal refusal = awaitRefusal(startCall(REQUEST));
-        assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(refusal.message()).contains(address, "no handshake");
+        Response.ErrorResponse errorResponse = awaitRefusal(startCall(REQUEST));
+        assertThat(errorResponse.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(errorResponse.message()).contains(address, "no handshake");
     }
 
     @Test
@@ -179,8 +179,8 @@ class NettyClientTest {
         return node;
     }
 
-    private static Response.Refusal awaitRefusal(CompletableFuture<Response> call) {
-        return (Response.Refusal) call.join();
+    private static Response.ErrorResponse awaitRefusal(CompletableFuture<Response> call) {
+        return (Response.ErrorResponse) call.join();
     }
 
     private static void assertFailure(ThrowingCallable call, ErrorCode expectedCode) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides each next placement epoch. Every node has one, and it acts only while its node leads the controller's arc.
  *
- * <p>The controller moves no data. It writes orders into the topology, the leaders of the arcs carry them out and report
+ * <p>The controller moves no data. It writes placement operations into the topology, the leaders of the arcs carry them out and report
  * their new descriptors, and it folds those into the next epoch. All that must survive a failover is in the topology, so
  * each period of leadership starts with a fresh {@link ControllerSession}.
  */
@@ -42,7 +42,7 @@ public final class Controller {
     public void onRequest(ControllerRequest request, Consumer<Response> responder) {
         ControllerSession current = updateSession();
         if (current == null) {
-            responder.accept(Response.Refusal.of(
+            responder.accept(Response.ErrorResponse.of(
                     ErrorCode.NOT_OWNER, "node " + host.getNodeId() + " does not lead the controller"));
         } else {
             current.onRequest(request, responder);

@@ -24,7 +24,7 @@ final class ControllerSession {
     private final ReportTable reports;
     private final DrainProtocol drainProtocol;
     private final Rebalancer rebalancer;
-    private final SplitOrders splitOrders;
+    private final SplitPlacementOperations splitOperations;
     private final PlanPreviews previews;
     private final MemberCleanup cleanup;
     private long lastTickNanos;
@@ -38,7 +38,7 @@ final class ControllerSession {
         reports = new ReportTable(host);
         drainProtocol = new DrainProtocol(host, writer, reports, statusRelay);
         rebalancer = new Rebalancer(host, reports);
-        splitOrders = new SplitOrders(host, reports);
+        splitOperations = new SplitPlacementOperations(host, reports);
         previews = new PlanPreviews(host, writer, reports);
         cleanup = new MemberCleanup(reports);
         lastTickNanos = host.getScheduler().getNanos();
@@ -77,8 +77,8 @@ final class ControllerSession {
             case ControllerRequest.Resume resume -> drainProtocol.resume(resume.epoch(), responder);
             case ControllerRequest.AwaitFences await -> drainProtocol.awaitFences(await.epoch(), responder);
             case ControllerRequest.CheckDrain check -> drainProtocol.checkDrain(check.epoch(), responder);
-            case ControllerRequest.SplitRoot split -> responder.accept(splitOrders.advanceRequest(split));
-            case ControllerRequest.RankRoots _ -> responder.accept(splitOrders.rankRoots());
+            case ControllerRequest.SplitRoot split -> responder.accept(splitOperations.advanceRequest(split));
+            case ControllerRequest.RankRoots _ -> responder.accept(splitOperations.rankRoots());
             case ControllerRequest.ConfirmTopology _ ->
                 throw new IllegalArgumentException("the node, not its controller, answers " + request);
         }
@@ -104,11 +104,11 @@ final class ControllerSession {
         }
         TopologyDraft draft = new TopologyDraft(host.getTopology());
         reports.updateMembers(draft.getBase());
-        drainProtocol.orderRemainingFences(draft);
+        drainProtocol.requestRemainingFences(draft);
         reports.foldDescriptors(draft);
         cleanup.supersedeMovesToDownNodes(draft);
-        splitOrders.addOrders(draft);
-        rebalancer.addOrders(draft);
+        splitOperations.addOperations(draft);
+        rebalancer.addOperations(draft);
         cleanup.banEmptyLeavingNodes(draft);
         writer.commitIfChanged(draft);
         return draft.isFull();

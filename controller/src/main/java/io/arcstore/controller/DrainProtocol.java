@@ -22,13 +22,13 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Drain and resume. Both commit the new drain state, order the fences in that epoch and, if they are many, in the
+ * Drain and resume. Both commit the new drain state, request the fences in that epoch and, if they are many, in the
  * following ones, and then wait until the rows show that the arcs have committed them.
  * All state is in the topology, so the next leader of the controller continues after a crash.
  *
- * <p>A row without a pending fence covers the pieces of a split too. If the arc committed the fence first, the pieces
+ * <p>A row without a pending fence covers the child arcs of a split too. If the arc committed the fence first, the child arcs
  * inherit it. If it split first, the descriptor that reports the fence also reports the split, and the epoch that folds
- * it adds the pieces with the fence pending.
+ * it adds the child arcs with the fence pending.
  *
  * <p>If folding the reported fences would take several more epochs, the callers do not wait for those: the reports prove the commits.
  */
@@ -45,8 +45,8 @@ final class DrainProtocol {
     private final StatusRelay statusRelay;
     private final List<Waiter> waiters = new ArrayList<>();
 
-    /** The last change of the cluster state for which every fence is ordered. Moves and splits keep it so. */
-    private long orderedClusterEpoch;
+    /** The last change of the cluster state for which every fence is requested. Moves and splits keep it so. */
+    private long fencedClusterEpoch;
 
     DrainProtocol(ControllerHost host, TopologyWriter writer, ReportTable reports, StatusRelay statusRelay) {
         this.host = host;
@@ -115,13 +115,13 @@ final class DrainProtocol {
         TopologyDraft latest = new TopologyDraft(host.getTopology());
         long nowNanos = host.getScheduler().getNanos();
         Collection<Placement> rows = latest.getBase().getPlacements();
-        boolean areAllOrdered = rows.stream().noneMatch(latest::needsFenceOrder);
-        Set<Long> unfoldedArcIds = areAllOrdered ? reports.findUnfoldedFences() : Set.of();
+        boolean areAllRequested = rows.stream().noneMatch(latest::needsFenceChange);
+        Set<Long> unfoldedArcIds = areAllRequested ? reports.findUnfoldedFences() : Set.of();
         Set<Long> committedArcIds = unfoldedArcIds.size() > TopologyDraft.MAX_ROWS ? unfoldedArcIds : Set.of();
         Predicate<Placement> isPending = row ->
                 row.isFencePending() && !committedArcIds.contains(row.arc().id());
         boolean isFinished =
-                !writer.isLeading() || (areAllOrdered && rows.stream().noneMatch(isPending));
+                !writer.isLeading() || (areAllRequested && rows.stream().noneMatch(isPending));
         List<Waiter> due = waiters.stream()
                 .filter(waiter -> isFinished || nowNanos - waiter.deadlineNanos() >= 0)
                 .toList();
@@ -133,18 +133,18 @@ final class DrainProtocol {
         }
     }
 
-    /** Orders the fences that did not fit into earlier epochs. */
-    void orderRemainingFences(TopologyDraft draft) {
+    /** Requests the fences that did not fit into earlier epochs. */
+    void requestRemainingFences(TopologyDraft draft) {
         long clusterEpoch = draft.getBase().getCluster().updatedEpoch();
-        if (orderedClusterEpoch != clusterEpoch && !orderFences(draft)) {
-            orderedClusterEpoch = clusterEpoch;
+        if (fencedClusterEpoch != clusterEpoch && !requestFences(draft)) {
+            fencedClusterEpoch = clusterEpoch;
         }
     }
 
     private boolean refuseIfBehind(long epoch, Consumer<Response> responder) {
         boolean isBehind = host.getTopology().getEpoch() < epoch;
         if (isBehind) {
-            responder.accept(Response.Refusal.of(
+            responder.accept(Response.ErrorResponse.of(
                     ErrorCode.UNAVAILABLE, "node " + host.getNodeId() + " has not adopted epoch " + epoch));
         }
         return isBehind;
@@ -174,16 +174,16 @@ final class DrainProtocol {
                 drainedNodeIds, laggingNodeIds, StopSafety.check(topology, statuses, drainedNodeIds));
     }
 
-    /** Orders fences until {@code draft} is full, and returns whether any row needed one. */
-    private static boolean orderFences(TopologyDraft draft) {
+    /** Requests fences until {@code draft} is full, and returns whether any row needed one. */
+    private static boolean requestFences(TopologyDraft draft) {
         boolean isAnyNeeded = false;
         for (Placement row : draft.getBase().getPlacements()) {
-            if (draft.needsFenceOrder(row)) {
+            if (draft.needsFenceChange(row)) {
                 isAnyNeeded = true;
                 if (draft.isFull()) {
                     break;
                 }
-                draft.orderFence(row.arc().id(), !row.desiredFence().isClosed());
+                draft.requestFence(row.arc().id(), !row.desiredFence().isClosed());
             }
         }
         return isAnyNeeded;
@@ -195,7 +195,7 @@ final class DrainProtocol {
         }
         nodeIds.forEach(draft.getBase()::getMember);
         if (!draft.getBase().getCluster().isDraining()
-                && draft.getBase().getPlacements().stream().anyMatch(draft::needsFenceOrder)) {
+                && draft.getBase().getPlacements().stream().anyMatch(draft::needsFenceChange)) {
             // A drain opens no fence, so those of the previous drain would stay closed.
             throw new ArcstoreException(ErrorCode.UNAVAILABLE, "the last resume is still opening fences");
         }
@@ -203,18 +203,18 @@ final class DrainProtocol {
         if (!draft.isEmpty() && draft.getBase().getCluster().updatedEpoch() > requestEpoch) {
             throw createStaleRequestError(draft.getBase(), requestEpoch);
         }
-        orderFences(draft);
+        requestFences(draft);
     }
 
     private void commitResume(Topology checked, Consumer<Response> responder) {
         writer.submit(
                 draft -> openFences(draft, checked.getEpoch()),
                 epoch -> awaitFences(epoch, responder),
-                refusal -> responder.accept(
-                        refusal.code() == ErrorCode.RESUME_REFUSED
+                errorResponse -> responder.accept(
+                        errorResponse.code() == ErrorCode.RESUME_REFUSED
                                 ? new ControllerResponse.ResumeRefused(
-                                        List.of(new Blocker(host.getNodeId(), refusal.message())))
-                                : refusal));
+                                        List.of(new Blocker(host.getNodeId(), errorResponse.message())))
+                                : errorResponse));
     }
 
     private static void openFences(TopologyDraft draft, long checkedEpoch) {
@@ -225,7 +225,7 @@ final class DrainProtocol {
                     "the epoch changed from " + checkedEpoch + " to " + topology.getEpoch() + " during the check");
         }
         draft.clearDrainedNodes();
-        orderFences(draft);
+        requestFences(draft);
     }
 
     private static ArcstoreException createStaleRequestError(Topology topology, long requestEpoch) {
@@ -241,9 +241,9 @@ final class DrainProtocol {
         int fencedArcCount = 0;
         List<Long> pendingArcIds = new ArrayList<>();
         for (Placement row : topology.getPlacements()) {
-            boolean needsOrder = latest.needsFenceOrder(row);
-            fencedArcCount += row.desiredFence().isClosed() != needsOrder ? 1 : 0;
-            if (needsOrder || isPending.test(row)) {
+            boolean needsOperation = latest.needsFenceChange(row);
+            fencedArcCount += row.desiredFence().isClosed() != needsOperation ? 1 : 0;
+            if (needsOperation || isPending.test(row)) {
                 pendingArcIds.add(row.arc().id());
             }
         }

@@ -39,7 +39,7 @@ final class MemberCleanup {
                 List<String> owners = row.arc().owners();
                 if (row.getTargetOwners().stream()
                         .anyMatch(nodeId -> downNodeIds.contains(nodeId) && !owners.contains(nodeId))) {
-                    draft.orderMove(row.arc().id(), owners);
+                    draft.requestMove(row.arc().id(), owners);
                 }
             }
         }

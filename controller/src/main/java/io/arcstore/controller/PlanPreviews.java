@@ -39,7 +39,8 @@ final class PlanPreviews {
 
     void previewChange(MemberChange change, Consumer<Response> responder) {
         if (activeCount >= MAX_CONCURRENT_PREVIEWS) {
-            responder.accept(Response.Refusal.of(ErrorCode.OVERLOADED, activeCount + " dry runs are in progress"));
+            responder.accept(
+                    Response.ErrorResponse.of(ErrorCode.OVERLOADED, activeCount + " dry runs are in progress"));
             return;
         }
         activeCount++;
@@ -53,8 +54,8 @@ final class PlanPreviews {
         TopologyDraft draft;
         try {
             draft = writer.createDraft(edited -> AdminEdits.changeMembers(edited, change));
-        } catch (ArcstoreException refusal) {
-            responder.accept(TopologyWriter.toRefusal(refusal));
+        } catch (ArcstoreException errorResponse) {
+            responder.accept(TopologyWriter.toRefusal(errorResponse));
             return;
         }
         if (!reports.isEveryMemberKnown(0)) {

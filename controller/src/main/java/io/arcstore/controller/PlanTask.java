@@ -105,7 +105,7 @@ final class PlanTask {
      * A plan and what it was made from.
      *
      * @param areSizesExact whether every arc has reported its measured size and none is about to split
-     * @param hasPendingOrders whether {@code topology} has a move or a split in progress, or an arc that waits for more owners
+     * @param hasPendingOperations whether {@code topology} has a move or a split in progress, or an arc that waits for more owners
      */
-    record Result(Topology topology, PlanInput input, Plan plan, boolean areSizesExact, boolean hasPendingOrders) {}
+    record Result(Topology topology, PlanInput input, Plan plan, boolean areSizesExact, boolean hasPendingOperations) {}
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when the planner runs and which of its plans are carried out.
  *
- * <p>All moves of a plan are ordered, however many: that keeps the backlog exact and the plan intact across a failover.
+ * <p>All moves of a plan are requested, however many: that keeps the backlog exact and the plan intact across a failover.
  * The receivers bound how many of them copy at a time.
  */
 final class Rebalancer {
@@ -39,7 +39,7 @@ final class Rebalancer {
     /** Only a preference, which a failover may lose: without it the emptiest nodes receive the replicas. */
     private final List<ControllerRequest.ReplaceNode> replacements = new ArrayList<>();
 
-    private @Nullable PlanOrders orders;
+    private @Nullable PlannedPlacementOperations operations;
     private PlanTask.@Nullable Result lastResult;
     private boolean isPlanning;
     private long nextPlanNanos;
@@ -66,13 +66,13 @@ final class Rebalancer {
         }
     }
 
-    /** Adds the next orders of the current plan to {@code draft}, or starts the next plan when it is due. */
-    void addOrders(TopologyDraft draft) {
+    /** Adds the next placement operations of the current plan to {@code draft}, or starts the next plan when it is due. */
+    void addOperations(TopologyDraft draft) {
         if (draft.getBase().getCluster().updatedEpoch() == completedClusterEpoch) {
             draft.setRebalancing(false);
         }
-        if (orders != null) {
-            orders = orders.addTo(draft) ? null : orders;
+        if (operations != null) {
+            operations = operations.addTo(draft) ? null : operations;
         } else if (!isPlanning && getNanos() - nextPlanNanos >= 0 && reports.isEveryMemberKnown(0)) {
             isPlanning = true;
             long startNanos = getNanos();
@@ -107,21 +107,21 @@ final class Rebalancer {
         }
         if (plan.moves().isEmpty()
                 || cluster.isRebalancing()
-                || movesNewPiece(result)
+                || movesNewPartition(result)
                 || nowNanos - lastBalancedNanos >= MIN_IMBALANCE_NANOS) {
-            orders = plan.isEmpty() ? null : new PlanOrders(result.topology(), plan, reports);
+            operations = plan.isEmpty() ? null : new PlannedPlacementOperations(result.topology(), plan, reports);
         }
         // A member that has never reported may still be starting, and its share is then still to be moved.
         if (plan.moves().isEmpty()
                 && plan.splits().isEmpty()
-                && !result.hasPendingOrders()
+                && !result.hasPendingOperations()
                 && reports.isEveryMemberKnown(MemberCleanup.MOVE_TARGET_TIMEOUT_NANOS)) {
             completedClusterEpoch = cluster.updatedEpoch();
         }
     }
 
-    /** A piece that has not moved since its split shares its nodes with its siblings, and grows while it waits. */
-    private static boolean movesNewPiece(PlanTask.Result result) {
+    /** A partition that has not moved since its split shares its nodes with its siblings, and grows while it waits. */
+    private static boolean movesNewPartition(PlanTask.Result result) {
         return result.plan().moves().stream()
                 .map(move -> result.topology().getPlacement(move.arcId()).arc())
                 .anyMatch(arc -> arc.splitEpoch() > arc.moveEpoch()

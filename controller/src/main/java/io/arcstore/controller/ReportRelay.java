@@ -72,7 +72,7 @@ public final class ReportRelay {
                 .filter(EncodedReport::isPeriodic)
                 .forEach(report -> periodicReportCounts.merge(report.nodeId(), 1, Integer::sum));
         if (isStalled()) {
-            return Response.Refusal.of(
+            return Response.ErrorResponse.of(
                     ErrorCode.UNAVAILABLE, "node " + host.getNodeId() + " cannot deliver reports to the controller");
         }
         for (EncodedReport report : reports) {
@@ -129,7 +129,7 @@ public final class ReportRelay {
         String relayId = findRelay();
         if (relayId == null) {
             host.callController(new ControllerRequest.SubmitReports(reports), TIMEOUT_NANOS, response -> {
-                if (response instanceof Response.Refusal && firstFailureNanos == null) {
+                if (response instanceof Response.ErrorResponse && firstFailureNanos == null) {
                     firstFailureNanos = nowNanos;
                 }
                 completeBatch(batch, response, RETRY_DELAY_NANOS);
@@ -143,7 +143,7 @@ public final class ReportRelay {
     }
 
     private void completeBatch(Map<ReportKey, QueuedReport> batch, Response response, long retryDelayNanos) {
-        if (response instanceof Response.Refusal) {
+        if (response instanceof Response.ErrorResponse) {
             host.getScheduler().schedule(retryDelayNanos, () -> {
                 isSending = false;
                 sendBatch();
@@ -159,8 +159,8 @@ public final class ReportRelay {
     }
 
     private void updateBypass(String ancestorId, Response response) {
-        if (response instanceof Response.Refusal refusal) {
-            bypassedAncestors.put(ancestorId, refusal.code());
+        if (response instanceof Response.ErrorResponse errorResponse) {
+            bypassedAncestors.put(ancestorId, errorResponse.code());
         } else {
             bypassedAncestors.remove(ancestorId);
         }

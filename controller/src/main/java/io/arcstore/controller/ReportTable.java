@@ -41,7 +41,7 @@ final class ReportTable {
         nodes.put(encoded.nodeId(), new NodeEntry(nowNanos, report));
         for (ReplicaStatus replica : report.ledArcs()) {
             long arcId = replica.arc().id();
-            // A piece can report before its parent has reported the split. It reports again.
+            // A child arc can report before its parent has reported the split. It reports again.
             Placement row = host.getTopology().findPlacement(arcId);
             if (row == null || replica.arc().revision() < row.arc().revision()) {
                 continue;
@@ -66,7 +66,7 @@ final class ReportTable {
             ReplicaStatus replica = replicas.next();
             if (replica.arc().revision()
                     > topology.getPlacement(replica.arc().id()).arc().revision()) {
-                draft.foldDescriptor(replica.arc(), replica.lastSplitPieces());
+                draft.foldDescriptor(replica.arc(), replica.lastSplitChildren());
             } else {
                 replicas.remove();
             }

@@ -72,7 +72,7 @@ public final class StatusReporter {
         List<ReplicaStatus> ledArcs = status.replicas().stream()
                 .filter(replica ->
                         status.nodeId().equals(replica.leader()) && (isPeriodic || isAheadOfTopology(replica)))
-                .map(this::omitKnownPieces)
+                .map(this::omitKnownChildArcs)
                 .toList();
         NodeReport report =
                 new NodeReport(status.backlogRecords(), status.replicas().size(), ledArcs, status.diskSpace());
@@ -91,8 +91,8 @@ public final class StatusReporter {
         return placement != null && placement.arc().revision() < replica.arc().revision();
     }
 
-    /** Drops the pieces of a split that the topology already has. */
-    private ReplicaStatus omitKnownPieces(ReplicaStatus replica) {
+    /** Drops the child arcs of a split that the topology already has. */
+    private ReplicaStatus omitKnownChildArcs(ReplicaStatus replica) {
         Placement placement = host.getTopology().findPlacement(replica.arc().id());
         if (placement == null || placement.arc().splitEpoch() < replica.arc().splitEpoch()) {
             return replica;

@@ -127,18 +127,18 @@ final class TopologyDraft {
         drainedNodeIds.clear();
     }
 
-    /** Returns whether the drain state asks for the opposite of the fence that {@code row} has ordered. */
-    boolean needsFenceOrder(Placement row) {
+    /** Returns whether the drain state asks for the opposite of the fence that {@code row} has requested. */
+    boolean needsFenceChange(Placement row) {
         return row.desiredFence().isClosed()
                 ? drainedNodeIds.isEmpty()
                 : !drainedNodeIds.isEmpty() && requiresFence(row.arc().id(), row.getInvolvedNodes());
     }
 
     /**
-     * Adopts a reported descriptor unless the row has that revision, and clears the orders that it has completed. The
-     * {@code pieces} of a completed split are added in the same epoch, so that the rows always cover every position.
+     * Adopts a reported descriptor unless the row has that revision, and clears the placement operations that it has completed. The
+     * {@code childArcs} of a completed split are added in the same epoch, so that the rows always cover every position.
      */
-    void foldDescriptor(Arc arc, List<Arc> pieces) {
+    void foldDescriptor(Arc arc, List<Arc> childArcs) {
         Placement row = getRow(arc.id());
         if (arc.revision() <= row.arc().revision()) {
             return;
@@ -147,13 +147,13 @@ final class TopologyDraft {
         Split split = row.split() != null && row.split().epoch() > arc.splitEpoch() ? row.split() : null;
         putRow(new Placement(getEpoch(), arc, row.preferredLeader(), row.desiredFence(), move, split));
         if (arc.splitEpoch() > row.arc().splitEpoch()) {
-            for (Arc piece : pieces) {
-                putRow(new Placement(getEpoch(), piece, row.preferredLeader(), row.desiredFence(), null, null));
+            for (Arc childArc : childArcs) {
+                putRow(new Placement(getEpoch(), childArc, row.preferredLeader(), row.desiredFence(), null, null));
             }
         }
     }
 
-    void orderFence(long arcId, boolean isClosed) {
+    void requestFence(long arcId, boolean isClosed) {
         Placement row = getRow(arcId);
         if (row.desiredFence().isClosed() != isClosed) {
             Fence fence = new Fence(getEpoch(), isClosed);
@@ -162,10 +162,10 @@ final class TopologyDraft {
     }
 
     /**
-     * Orders a move, which supersedes a pending one. If the arc would gain a replica on a drained node and has not
-     * reported a closed fence, it orders the fence instead and returns false.
+     * Requests a move, which supersedes a pending one. If the arc would gain a replica on a drained node and has not
+     * reported a closed fence, it requests the fence instead and returns false.
      */
-    boolean orderMove(long arcId, List<String> targetOwners) {
+    boolean requestMove(long arcId, List<String> targetOwners) {
         Placement row = getRow(arcId);
         if (row.split() != null) {
             throw new IllegalStateException("cannot move arc " + arcId + " during " + row.split());
@@ -174,7 +174,7 @@ final class TopologyDraft {
                 .filter(nodeId -> !row.getInvolvedNodes().contains(nodeId))
                 .toList();
         if (requiresFence(arcId, gainedNodes) && (!row.desiredFence().isClosed() || row.isFencePending())) {
-            orderFence(arcId, true);
+            requestFence(arcId, true);
             return false;
         }
         List<String> supersededNodes =
@@ -193,8 +193,8 @@ final class TopologyDraft {
         }
     }
 
-    /** Orders the split that {@code factory} creates for this epoch and for the next unused arc ids. */
-    void orderSplit(long arcId, SplitFactory factory) {
+    /** Requests the split that {@code factory} creates for this epoch and for the next unused arc ids. */
+    void requestSplit(long arcId, SplitFactory factory) {
         Placement row = getRow(arcId);
         if (row.isChanging() || arcId == Arc.CONTROLLER_ID) {
             throw new IllegalStateException("cannot split " + row);

@@ -38,9 +38,9 @@ final class TopologyWriter {
      * Queues an edit, which may refuse by throwing {@link ArcstoreException}. An edit that changes nothing still commits
      * an epoch: only that proves that this node has the latest topology, and that no earlier commit will land later.
      */
-    void submit(Consumer<TopologyDraft> edit, LongConsumer onCommitted, Consumer<Response.Refusal> onFailed) {
+    void submit(Consumer<TopologyDraft> edit, LongConsumer onCommitted, Consumer<Response.ErrorResponse> onFailed) {
         if (queue.size() >= MAX_QUEUED_EDITS) {
-            onFailed.accept(Response.Refusal.of(
+            onFailed.accept(Response.ErrorResponse.of(
                     ErrorCode.OVERLOADED, "the controller has " + queue.size() + " topology changes queued"));
             return;
         }
@@ -51,7 +51,7 @@ final class TopologyWriter {
     /** Commits a draft of the latest topology while the writer is idle. Its author repeats what did not commit. */
     void commitIfChanged(TopologyDraft draft) {
         if (!draft.isEmpty()) {
-            commit(draft, epoch -> {}, refusal -> {});
+            commit(draft, epoch -> {}, errorResponse -> {});
         }
     }
 
@@ -66,8 +66,8 @@ final class TopologyWriter {
         return draft;
     }
 
-    static Response.Refusal toRefusal(ArcstoreException refusal) {
-        return Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage()));
+    static Response.ErrorResponse toRefusal(ArcstoreException errorResponse) {
+        return Response.ErrorResponse.of(errorResponse.getCode(), String.valueOf(errorResponse.getMessage()));
     }
 
     private void commitQueuedEdits() {
@@ -76,22 +76,22 @@ final class TopologyWriter {
             TopologyDraft draft;
             try {
                 draft = createDraft(queued.edit());
-            } catch (ArcstoreException refusal) {
-                queued.onFailed().accept(toRefusal(refusal));
+            } catch (ArcstoreException errorResponse) {
+                queued.onFailed().accept(toRefusal(errorResponse));
                 continue;
             }
             commit(draft, queued.onCommitted(), queued.onFailed());
         }
     }
 
-    private void commit(TopologyDraft draft, LongConsumer onCommitted, Consumer<Response.Refusal> onFailed) {
+    private void commit(TopologyDraft draft, LongConsumer onCommitted, Consumer<Response.ErrorResponse> onFailed) {
         isCommitting = true;
         host.commit(draft.toDelta(), isCommitted -> {
             isCommitting = false;
             if (isCommitted) {
                 onCommitted.accept(draft.getEpoch());
             } else {
-                onFailed.accept(Response.Refusal.of(
+                onFailed.accept(Response.ErrorResponse.of(
                         ErrorCode.OUTCOME_UNKNOWN, "the commit of epoch " + draft.getEpoch() + " was not confirmed"));
             }
             commitQueuedEdits();
@@ -99,5 +99,5 @@ final class TopologyWriter {
     }
 
     private record QueuedEdit(
-            Consumer<TopologyDraft> edit, LongConsumer onCommitted, Consumer<Response.Refusal> onFailed) {}
+            Consumer<TopologyDraft> edit, LongConsumer onCommitted, Consumer<Response.ErrorResponse> onFailed) {}
 }

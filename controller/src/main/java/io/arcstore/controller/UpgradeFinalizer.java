@@ -87,7 +87,7 @@ record UpgradeFinalizer(
 
     private void refuseRequest(Collection<String> reasons) {
         ClusterVersion version = host.getTopology().getCluster().getVersion();
-        responder.accept(Response.Refusal.of(
+        responder.accept(Response.ErrorResponse.of(
                 ErrorCode.CONDITION_FAILED,
                 "cannot finalize the upgrade to release " + release.version() + ": " + String.join("; ", reasons)
                         + (version.required() > version.enabled()

@@ -69,7 +69,7 @@ class DrainTest {
     }
 
     @Test
-    void drainWaitsForThePiecesOfASplitInProgress() {
+    void drainWaitsForTheChildArcsOfASplitInProgress() {
         FakeArc parent = cluster.arcs.get(1L);
         parent.isStalled = true;
         cluster.call(new ControllerRequest.ChangeSettings(null, FakeCluster.ARC_BYTES / 2, null));
@@ -120,7 +120,7 @@ class DrainTest {
         Response response =
                 cluster.call(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), List.of("n2", "n9")));
 
-        assertThat(response).isEqualTo(Response.Refusal.of(ErrorCode.INVALID_REQUEST, "unknown node n9"));
+        assertThat(response).isEqualTo(Response.ErrorResponse.of(ErrorCode.INVALID_REQUEST, "unknown node n9"));
         assertThat(cluster.getTopology().getEpoch()).isEqualTo(1);
     }
 
@@ -188,7 +188,7 @@ class DrainTest {
     void resumeCanBeRepeatedAfterAnUnconfirmedCommit() {
         drain("n2");
         cluster.isNextCommitUnconfirmed = true;
-        assertThat(((Response.Refusal) cluster.call(new ControllerRequest.Resume(
+        assertThat(((Response.ErrorResponse) cluster.call(new ControllerRequest.Resume(
                                 cluster.getTopology().getEpoch())))
                         .code())
                 .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
@@ -205,9 +205,9 @@ class DrainTest {
                 new ControllerRequest.Resume(cluster.getTopology().getEpoch());
         cluster.call(resume);
 
-        assertThat(((Response.Refusal) cluster.call(firstDrain)).code()).isEqualTo(ErrorCode.CONDITION_FAILED);
+        assertThat(((Response.ErrorResponse) cluster.call(firstDrain)).code()).isEqualTo(ErrorCode.CONDITION_FAILED);
         FenceProgress secondDrain = drain("n5");
-        assertThat(((Response.Refusal) cluster.call(resume)).code()).isEqualTo(ErrorCode.CONDITION_FAILED);
+        assertThat(((Response.ErrorResponse) cluster.call(resume)).code()).isEqualTo(ErrorCode.CONDITION_FAILED);
 
         assertThat(awaitFences(secondDrain).isInForce(List.of("n2"))).isFalse();
         assertOnlyArcsOfNodeAreFenced("n5");

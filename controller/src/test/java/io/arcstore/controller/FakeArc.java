@@ -12,13 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** An arc without a log. While a majority is up it executes one order per step: a split, a move, and the fence last. */
+/** An arc without a log. While a majority is up it executes one placement operation per step: a split, a move, and the fence last. */
 final class FakeArc {
     Arc descriptor;
     Usage usage;
     long movedBytes;
     boolean isStalled;
-    private List<Arc> lastSplitPieces = List.of();
+    private List<Arc> lastSplitChildren = List.of();
 
     FakeArc(Arc descriptor, Usage usage) {
         this.descriptor = descriptor;
@@ -26,7 +26,7 @@ final class FakeArc {
     }
 
     /** Returns the arcs that a split has created. */
-    List<FakeArc> executeOrder(Placement row, Set<String> downNodes, boolean isMigrationSuspended) {
+    List<FakeArc> executeOperation(Placement row, Set<String> downNodes, boolean isMigrationSuspended) {
         if (isStalled || findLeader(downNodes) == null) {
             return List.of();
         }
@@ -56,7 +56,7 @@ final class FakeArc {
     ReplicaStatus getStatus(Set<String> downNodes) {
         return new ReplicaStatus(
                 descriptor,
-                lastSplitPieces,
+                lastSplitChildren,
                 findLeader(downNodes),
                 true,
                 usage,
@@ -80,16 +80,16 @@ final class FakeArc {
         List<Position> bounds = new ArrayList<>(split.boundaries());
         bounds.addFirst(descriptor.extent().interval().start());
         bounds.addLast(descriptor.extent().interval().end());
-        int pieceCount = bounds.size() - 1;
-        List<Arc> pieces = new ArrayList<>();
-        for (int index = 0; index < pieceCount; index++) {
+        int childArcCount = bounds.size() - 1;
+        List<Arc> childArcs = new ArrayList<>();
+        for (int index = 0; index < childArcCount; index++) {
             Extent extent = new Extent(new Interval(bounds.get(index), bounds.get(index + 1)), null);
-            long pieceId = index == 0 ? descriptor.id() : split.firstArcId() + index - 1;
-            pieces.add(descriptor.createPiece(pieceId, extent, 2, split.epoch()));
+            long childArcId = index == 0 ? descriptor.id() : split.firstArcId() + index - 1;
+            childArcs.add(descriptor.createChildArc(childArcId, extent, 2, split.epoch()));
         }
-        descriptor = pieces.removeFirst();
-        lastSplitPieces = pieces;
-        usage = new Usage(usage.documentCount() / pieceCount, usage.byteCount() / pieceCount);
-        return pieces.stream().map(piece -> new FakeArc(piece, usage)).toList();
+        descriptor = childArcs.removeFirst();
+        lastSplitChildren = childArcs;
+        usage = new Usage(usage.documentCount() / childArcCount, usage.byteCount() / childArcCount);
+        return childArcs.stream().map(childArc -> new FakeArc(childArc, usage)).toList();
     }
 }

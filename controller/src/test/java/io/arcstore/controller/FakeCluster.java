@@ -38,7 +38,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** A real controller, reporters and relays on virtual time, around {@link FakeArc}s that carry out the orders. */
+/** A real controller, reporters and relays on virtual time, around {@link FakeArc}s that carry out the placement operations. */
 final class FakeCluster implements Scheduler {
     static final long ARC_BYTES = 32 << 20;
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -211,8 +211,8 @@ final class FakeCluster implements Scheduler {
         for (Placement row : getTopology().getPlacements()) {
             FakeArc arc = arcs.get(row.arc().id());
             Arc before = arc.descriptor;
-            arc.executeOrder(row, downNodes, isMigrationSuspended)
-                    .forEach(piece -> arcs.put(piece.descriptor.id(), piece));
+            arc.executeOperation(row, downNodes, isMigrationSuspended)
+                    .forEach(partition -> arcs.put(partition.descriptor.id(), partition));
             if (!arc.descriptor.equals(before)) {
                 reporters.get(arc.findLeader(downNodes)).onArcChanged();
             }
@@ -354,7 +354,9 @@ final class FakeCluster implements Scheduler {
         }
 
         private void timeOut(long timeoutNanos, Consumer<Response> callback) {
-            schedule(timeoutNanos, () -> callback.accept(Response.Refusal.of(ErrorCode.OUTCOME_UNKNOWN, "timeout")));
+            schedule(
+                    timeoutNanos,
+                    () -> callback.accept(Response.ErrorResponse.of(ErrorCode.OUTCOME_UNKNOWN, "timeout")));
         }
     }
 }

@@ -59,7 +59,7 @@ class LargeClusterTest {
     }
 
     @Test
-    void theNextLeaderOrdersTheFencesThatADrainHadNotOrderedYet() {
+    void theNextLeaderRequestsTheFencesThatADrainHadNotRequestedYet() {
         FakeCluster cluster = new FakeCluster(6, 1, 6000);
         cluster.send(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), List.of("n2")));
         cluster.runUntil(() -> cluster.getTopology().getCluster().isDraining());

@@ -93,7 +93,7 @@ class MembershipTest {
         assertThat(cluster.arcs.values())
                 .allSatisfy(arc -> assertThat(arc.descriptor.owners()).containsExactlyInAnyOrder("n4", "n5", "n6"));
         assertThat(cluster.changeMembers(change)).isInstanceOf(ControllerResponse.Committed.class);
-        assertThat(((Response.Refusal) cluster.addNode("n1")).message()).contains("was removed");
+        assertThat(((Response.ErrorResponse) cluster.addNode("n1")).message()).contains("was removed");
     }
 
     @Test
@@ -125,7 +125,7 @@ class MembershipTest {
     }
 
     @Test
-    void anArcWithoutALeaderGetsNoOrder() {
+    void anArcWithoutALeaderGetsNoPlacementOperation() {
         cluster.downNodes.addAll(List.of("n2", "n3"));
         cluster.addNode("n7");
 
@@ -154,7 +154,7 @@ class MembershipTest {
 
         Response response = zoned.changeMembers(new RemoveNodes(List.of("n1", "n4")));
 
-        assertThat(((Response.Refusal) response).message()).contains("too few zones");
+        assertThat(((Response.ErrorResponse) response).message()).contains("too few zones");
         assertThat(zoned.getTopology().getEpoch()).isEqualTo(1);
     }
 
@@ -177,10 +177,11 @@ class MembershipTest {
     @MethodSource("listImpossibleChanges")
     void anImpossibleChangeIsRefusedAtOnceAndChangesNothing(MemberChange change, String reason) {
         for (boolean isDryRun : List.of(true, false)) {
-            var refusal = (Response.Refusal) cluster.send(new ControllerRequest.ChangeMembers(change, isDryRun))
-                    .getFirst();
-            assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID_REQUEST);
-            assertThat(refusal.message()).contains(reason);
+            var errorResponse =
+                    (Response.ErrorResponse) cluster.send(new ControllerRequest.ChangeMembers(change, isDryRun))
+                            .getFirst();
+            assertThat(errorResponse.code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+            assertThat(errorResponse.message()).contains(reason);
         }
         cluster.runForSeconds(1);
         assertThat(cluster.getTopology().getEpoch()).isEqualTo(1);

@@ -54,13 +54,13 @@ public record Arc(
         return extent.interval().isEmpty();
     }
 
-    /** Returns one of the arcs that a split of this arc yields: this arc itself, narrowed, if {@code pieceId} is its id. */
-    public Arc createPiece(long pieceId, Extent pieceExtent, long splitIndex, long epoch) {
+    /** Returns one of the arcs that a split of this arc yields: this arc itself, narrowed, if {@code childArcId} is its id. */
+    public Arc createChildArc(long childArcId, Extent childArcExtent, long splitIndex, long epoch) {
         return new Arc(
-                pieceId,
+                childArcId,
                 revision + 1,
-                pieceId == id ? firstIndex : splitIndex,
-                pieceExtent,
+                childArcId == id ? firstIndex : splitIndex,
+                childArcExtent,
                 owners,
                 fence,
                 moveEpoch,

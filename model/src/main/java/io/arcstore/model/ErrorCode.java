@@ -45,7 +45,7 @@ public enum ErrorCode {
     /** Native protocol only: the node does not own the arc, or does not lead it. */
     @Tag(18311)
     NOT_OWNER,
-    /** Native protocol only: the arc has evicted results newer than the floor index of the write. */
+    /** Native protocol only: the arc has evicted results newer than the low watermark of the write. */
     @Tag(51463)
     STALE_FLOOR,
     /** Native protocol only: the arc holds the first mutation of the write, but not all of them. */

@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The positions that an arc holds: an interval, or one stripe of an interval. */
 public record Extent(Interval interval, @Nullable Stripe stripe) {
-    /** Returns the storage prefix: 0 without a stripe. Extents with one lane number have disjoint intervals. */
-    public int getLane() {
+    /** Returns the storage prefix: 0 without a stripe. Extents with one key prefix number have disjoint intervals. */
+    public int getKeyPrefix() {
         return stripe == null ? 0 : 1 + stripe.index();
     }
 

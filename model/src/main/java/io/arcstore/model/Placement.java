@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of the arc table: the descriptor that the arc last reported, and the orders that it has still to carry out.
- * The leader of the arc reads the orders and commits them in its own log. A move and a split are never pending together.
+ * A row of the arc table: the descriptor that the arc last reported, and the placement operations that it has still to carry out.
+ * The leader of the arc reads the placement operations and commits them in its own log. A move and a split are never pending together.
  *
  * @param updatedEpoch the epoch that last changed this row
  * @param desiredFence pending while its epoch is above that of the fence of {@code arc}

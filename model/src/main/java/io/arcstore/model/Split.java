@@ -4,7 +4,7 @@ import io.arcstore.model.format.Tag;
 import java.util.List;
 
 /**
- * An order to split an arc. The arc keeps its id and the lowest piece; the others get consecutive ids from
+ * A placement operation to split an arc. The arc keeps its id and the lowest extent; the child arcs get consecutive ids from
  * {@link #firstArcId}. It is complete when {@link Arc#splitEpoch} reaches {@link #epoch}, and cannot be withdrawn.
  */
 public sealed interface Split {

@@ -113,8 +113,8 @@ class TopologyDeltaTest {
         Position middle = Position.fromHash(start.getRootHash() + ((end.getRootHash() - start.getRootHash()) >>> 1));
         Extent lower = new Extent(new Interval(start, middle), null);
         Extent upper = new Extent(new Interval(middle, end), null);
-        placements.add(createPlacement(epoch, arc.createPiece(arc.id(), lower, epoch, epoch)));
-        placements.add(createPlacement(epoch, arc.createPiece(epoch, upper, epoch, epoch)));
+        placements.add(createPlacement(epoch, arc.createChildArc(arc.id(), lower, epoch, epoch)));
+        placements.add(createPlacement(epoch, arc.createChildArc(epoch, upper, epoch, epoch)));
         return placements;
     }
 

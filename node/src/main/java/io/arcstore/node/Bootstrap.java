@@ -9,7 +9,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
 import io.arcstore.node.core.NodeContext;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.topology.ControllerStore;
@@ -21,10 +21,10 @@ import java.util.function.Consumer;
 /** Creates the first arcs of a cluster on one node. Nothing else creates an arc out of nothing. */
 final class Bootstrap {
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final Runnable onCreated;
 
-    Bootstrap(NodeContext context, ReplicaSet replicas, Runnable onCreated) {
+    Bootstrap(NodeContext context, ReplicaRegistry replicas, Runnable onCreated) {
         this.onCreated = onCreated;
         this.context = context;
         this.replicas = replicas;
@@ -33,18 +33,18 @@ final class Bootstrap {
     void initialize(TopologyDelta whole, Consumer<Response> responder) {
         Topology existing = context.topology().find();
         if (existing != null && !existing.getClusterId().equals(whole.clusterId())) {
-            responder.accept(Response.Refusal.of(
+            responder.accept(Response.ErrorResponse.of(
                     ErrorCode.INVALID_REQUEST,
                     "node " + context.nodeId() + " already belongs to cluster " + existing.getClusterId()));
         } else if (whole.baseEpoch() != 0
                 || whole.epoch() != 1
                 || whole.cluster() == null
                 || Topology.create(whole).findMember(context.nodeId()) == null) {
-            responder.accept(Response.Refusal.of(
+            responder.accept(Response.ErrorResponse.of(
                     ErrorCode.INVALID_REQUEST,
                     "expected the whole topology of epoch 1, with node " + context.nodeId() + " as a member"));
         } else if (!whole.cluster().getVersion().equals(ClusterVersion.of(Release.CURRENT))) {
-            responder.accept(Response.Refusal.of(
+            responder.accept(Response.ErrorResponse.of(
                     ErrorCode.INVALID_REQUEST,
                     "node " + context.nodeId() + " runs release " + Release.CURRENT.version()
                             + "; create the cluster with that release"));

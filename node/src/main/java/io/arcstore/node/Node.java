@@ -18,14 +18,14 @@ import io.arcstore.node.port.NodeOptions;
 import io.arcstore.node.port.NodePorts;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ArcScanner;
+import io.arcstore.node.read.ConfirmingVoter;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadService;
-import io.arcstore.node.read.Witness;
 import io.arcstore.node.repair.RepairService;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.LeadershipAudit;
 import io.arcstore.node.replica.ReplicaEnvironment;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.replica.ResultEviction;
 import io.arcstore.node.snapshot.BacklogAdmission;
 import io.arcstore.node.snapshot.LogRetention;
@@ -33,7 +33,7 @@ import io.arcstore.node.snapshot.ReadLatencyMonitor;
 import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.snapshot.SnapshotSender;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.node.statistics.ArcSurveyor;
+import io.arcstore.node.statistics.StatisticsCollector;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.topology.ControllerGateway;
@@ -49,6 +49,7 @@ import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.DiskSpace;
 import io.arcstore.protocol.EncodedReport;
 import io.arcstore.protocol.NodeHealth;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.PeerMessage.Call;
@@ -65,13 +66,12 @@ import io.arcstore.protocol.PeerMessage.StatusBatch;
 import io.arcstore.protocol.PeerMessage.StatusQuery;
 import io.arcstore.protocol.PeerMessage.TopologyQuery;
 import io.arcstore.protocol.PeerMessage.TopologyUpdate;
-import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.ScrubRequest;
-import io.arcstore.protocol.SurveyRequest;
+import io.arcstore.protocol.StatisticsRequest;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -90,7 +90,7 @@ public final class Node implements NodeEndpoint {
     private final NodePorts ports;
     private final NodeContext context;
     private final ActivityTimer activity;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final Checkpointer checkpointer;
     private final LeadershipAudit audit;
     private final ReadLatencyMonitor readLatency;
@@ -107,7 +107,7 @@ public final class Node implements NodeEndpoint {
     private final TopologyService topologyService;
     private final StatusCollector statusCollector;
     private final ControllerGateway controller;
-    private final ArcSurveyor surveyor;
+    private final StatisticsCollector statisticsCollector;
     private final Bootstrap bootstrap;
 
     /** Whether the node has a topology and has opened its replicas. */
@@ -136,7 +136,7 @@ public final class Node implements NodeEndpoint {
                 options.memory().getUnsyncedLogBytes());
         context = new NodeContext(
                 nodeId, options, scheduler, ports.random(), counters, store, log, topology, outbox, peers, calls);
-        replicas = new ReplicaSet(context, new Environment());
+        replicas = new ReplicaRegistry(context, new Environment());
         checkpointer = new Checkpointer(
                 log,
                 ports.log(),
@@ -162,7 +162,7 @@ public final class Node implements NodeEndpoint {
         statusCollector = new StatusCollector(context, replicas, topologyService.getHistoryGuard());
         controller =
                 new ControllerGateway(context, replicas, topologyService, confirmer, statusCollector::collectStatus);
-        surveyor = new ArcSurveyor(context, replicas);
+        statisticsCollector = new StatisticsCollector(context, replicas);
         bootstrap = new Bootstrap(context, replicas, this::startRunning);
         peers.setListener(replicas::onPeerChanged);
         topology.addListener(replicas::onTopologyChanged);
@@ -192,22 +192,23 @@ public final class Node implements NodeEndpoint {
         switch (request) {
             case Request.GetNodeStatus ignored -> responder.accept(statusCollector.collectStatus());
             case Request.DescribeNode _, CredentialRequest _ ->
-                responder.accept(Response.Refusal.of(
+                responder.accept(Response.ErrorResponse.of(
                         ErrorCode.INVALID_REQUEST, "only the process of a node answers this request"));
             case Request.Initialize initialize -> bootstrap.initialize(initialize.topology(), responder);
             case Request any
             when !isRunning ->
-                responder.accept(Response.Refusal.of(
+                responder.accept(Response.ErrorResponse.of(
                         ErrorCode.NOT_OWNER, "node " + context.nodeId() + " belongs to no cluster yet"));
             case Request.Read _, Request.TentativeRead _, Request.Write _, BackupRequest _
             when getHistoryGuard().isSuperseded() ->
-                responder.accept(Response.Refusal.of(
+                responder.accept(Response.ErrorResponse.of(
                         ErrorCode.UNAVAILABLE,
                         "node " + context.nodeId()
                                 + " holds a superseded history of the cluster; see 'arcstore status'"));
             case Request.Read read -> onRead(read, null, channel, responder);
-            case Request.TentativeRead tentative -> onRead(tentative.read(), tentative.witnessId(), channel, responder);
-            case Request.Probe probe -> responder.accept(Witness.answerClientProbe(context, replicas, probe));
+            case Request.TentativeRead tentative ->
+                onRead(tentative.read(), tentative.confirmingVoterId(), channel, responder);
+            case Request.Probe probe -> responder.accept(ConfirmingVoter.answerClientProbe(context, replicas, probe));
             case BackupRequest backup -> crossArc.onBackupRequest(backup, channel, responder);
             case Request.Write write -> writes.onWrite(write, responder);
             case Request.GetTopology get -> responder.accept(topologyService.answerRequest(get));
@@ -222,13 +223,14 @@ public final class Node implements NodeEndpoint {
                 }
                 responder.accept(new Response.Done());
             }
-            case PieceRequest ignored ->
-                responder.accept(Response.Refusal.of(ErrorCode.FORBIDDEN, "only nodes may call the pieces of a root"));
+            case PartitionRequest ignored ->
+                responder.accept(
+                        Response.ErrorResponse.of(ErrorCode.FORBIDDEN, "only nodes may call the partitions of a root"));
             case RepairRequest repairRequest -> repair.onPeerRequest(repairRequest, responder);
             case ScrubRequest scrub -> repair.onScrubRequest(scrub, responder);
             case Request.RelayReports relay ->
                 responder.accept(controller.getReportRelay().acceptReports(relay.reports()));
-            case SurveyRequest survey -> surveyor.onRequest(survey, responder);
+            case StatisticsRequest statistics -> statisticsCollector.onRequest(statistics, responder);
             case ControllerRequest controllerRequest -> controller.onRequest(controllerRequest, responder);
         }
     }
@@ -302,11 +304,11 @@ public final class Node implements NodeEndpoint {
     }
 
     /** Returns the replicas, for inspection by the simulator. */
-    public ReplicaSet getReplicas() {
+    public ReplicaRegistry getReplicas() {
         return replicas;
     }
 
-    /** Returns the host of the controller, through which the simulator commits its own orders. */
+    /** Returns the host of the controller, through which the simulator commits its own placement operations. */
     public ControllerHost getControllerHost() {
         return controller;
     }
@@ -322,15 +324,21 @@ public final class Node implements NodeEndpoint {
     }
 
     private void onRead(
-            Request.Read read, @Nullable String clientWitnessId, ReplyChannel channel, Consumer<Response> responder) {
+            Request.Read read,
+            @Nullable String clientConfirmingVoterId,
+            ReplyChannel channel,
+            Consumer<Response> responder) {
         reads.onRead(
-                read, clientWitnessId, channel, read.root() == null ? responder : readLatency.observeRead(responder));
+                read,
+                clientConfirmingVoterId,
+                channel,
+                read.root() == null ? responder : readLatency.observeRead(responder));
     }
 
     private void onPeerRequest(Request request, ReplyChannel channel, Consumer<Response> responder) {
-        if (request instanceof PieceRequest pieceRequest) {
+        if (request instanceof PartitionRequest partitionRequest) {
             activity.recordActivity();
-            crossArc.onPieceRequest(pieceRequest, channel, responder);
+            crossArc.onPartitionRequest(partitionRequest, channel, responder);
         } else {
             onRequest(request, channel, responder);
         }
@@ -341,7 +349,7 @@ public final class Node implements NodeEndpoint {
             activity.recordActivity();
         }
         switch (message) {
-            case ReadProbe probe -> Witness.answerProbe(context, replicas, peerId, probe);
+            case ReadProbe probe -> ConfirmingVoter.answerProbe(context, replicas, peerId, probe);
             case ReadProbeReply reply -> confirmer.onReply(peerId, reply);
             case Consensus consensus -> {
                 if (backlogAdmission.admitMessage(consensus.message())) {

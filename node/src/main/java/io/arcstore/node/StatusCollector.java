@@ -4,7 +4,7 @@ import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.topology.HistoryGuard;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ReplicaStatus;
@@ -15,10 +15,10 @@ import java.util.List;
 /** Describes the current state of a node. */
 final class StatusCollector {
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final HistoryGuard historyGuard;
 
-    StatusCollector(NodeContext context, ReplicaSet replicas, HistoryGuard historyGuard) {
+    StatusCollector(NodeContext context, ReplicaRegistry replicas, HistoryGuard historyGuard) {
         this.historyGuard = historyGuard;
         this.context = context;
         this.replicas = replicas;

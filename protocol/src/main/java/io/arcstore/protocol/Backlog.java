@@ -11,7 +11,7 @@ import java.util.TreeMap;
 
 /**
  * The migration backlog: the records that are still to be copied, replayed or deleted. It combines what the nodes
- * report with the orders of the topology, so it also covers steps that no node has started or heard of. Every pending
+ * report with the placement operations of the topology, so it also covers steps that no node has started or heard of. Every pending
  * step counts as at least one record.
  *
  * @param recordsByNode by member id, without the members that have none
@@ -36,7 +36,8 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
         }
         for (Placement placement : topology.getPlacements()) {
             if (placement.isChanging()) {
-                addOrder(placement, documentCounts.getOrDefault(placement.arc().id(), new TreeMap<>()), records);
+                addOperation(
+                        placement, documentCounts.getOrDefault(placement.arc().id(), new TreeMap<>()), records);
             }
         }
         for (Response.NodeStatus status : statuses) {
@@ -64,8 +65,8 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
         return isRebalancing ? Math.max(1, total) : total;
     }
 
-    /** Charges what is left of a copy to its receiver, and an order that copies nothing to the preferred leader. */
-    private static void addOrder(Placement placement, Map<String, Long> documentCounts, Map<String, Long> records) {
+    /** Charges what is left of a copy to its receiver, and a placement operation that copies nothing to the preferred leader. */
+    private static void addOperation(Placement placement, Map<String, Long> documentCounts, Map<String, Long> records) {
         long arcDocumentCount = documentCounts.values().stream().reduce(0L, Math::max);
         boolean isCopying = false;
         for (String target : placement.getTargetOwners()) {

@@ -4,7 +4,7 @@ import io.arcstore.model.Extent;
 import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
-/** The calls of backup and restore to one arc. Each is answered with a {@link Response.PieceResult}. */
+/** The calls of backup and restore to one arc. Each is answered with a {@link Response.PartitionResult}. */
 public sealed interface BackupRequest extends Request {
     /** A node releases a retained snapshot that has not been read for this long. */
     int SNAPSHOT_IDLE_TIMEOUT_SECONDS = 60;
@@ -13,11 +13,11 @@ public sealed interface BackupRequest extends Request {
      * Reads the version of the last write of an arc, linearizably. It is refused with STALE_EPOCH unless the arc has
      * exactly {@code extent}. The first node of the result is the one that answered.
      *
-     * @param holdNanos how long the arc then commits nothing, which only its leader accepts; 0 releases that hold
+     * @param commitPauseNanos how long the arc then commits nothing, which only its leader accepts; 0 ends that commit pause
      * @param isRetained whether the node keeps that state for {@link ReadCapturedArc}
      */
     @Tag(57173)
-    record CaptureArc(long arcId, Extent extent, long snapshotId, long holdNanos, boolean isRetained)
+    record CaptureArc(long arcId, Extent extent, long snapshotId, long commitPauseNanos, boolean isRetained)
             implements BackupRequest {}
 
     /**

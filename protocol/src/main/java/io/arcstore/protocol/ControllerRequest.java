@@ -83,16 +83,16 @@ public sealed interface ControllerRequest extends Request {
     @Tag(27292)
     record RankRoots() implements ControllerRequest {}
 
-    /** The pieces that a {@link SplitRoot} asks for. */
+    /** The partitions that a {@link SplitRoot} asks for. */
     sealed interface SplitLayout {}
 
     /** Stripes above the highest child of a collection. */
     @Tag(45737)
     record Stripes(int count) implements SplitLayout {}
 
-    /** At least {@code count} pieces of a root, by cutting its largest piece into equal ranges. */
+    /** At least {@code count} partitions of a root, by cutting its largest partition into equal ranges. */
     @Tag(25146)
-    record EqualPieces(int count) implements SplitLayout {}
+    record EqualPartitions(int count) implements SplitLayout {}
 
     /** Ranges that start at {@code children}, which need not exist. */
     @Tag(7115)

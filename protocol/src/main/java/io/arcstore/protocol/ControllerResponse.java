@@ -12,7 +12,7 @@ public sealed interface ControllerResponse extends Response {
     record Committed(long epoch) implements ControllerResponse {}
 
     /**
-     * What a change of the members would move, with the orders that are already pending.
+     * What a change of the members would move, with the placement operations that are already pending.
      *
      * @param splitCount how many arcs would be split first
      * @param storedBytes the logical size of all replicas
@@ -26,7 +26,7 @@ public sealed interface ControllerResponse extends Response {
      * contains its nodes and {@code pendingArcIds} is empty.
      *
      * @param fencedArcCount the arcs that refuse writes, or will
-     * @param pendingArcIds the arcs that have not yet reported the fence that was ordered
+     * @param pendingArcIds the arcs that have not yet reported the fence that was requested
      */
     @Tag(32666)
     record FenceProgress(
@@ -56,7 +56,7 @@ public sealed interface ControllerResponse extends Response {
     @Tag(48513)
     record ResumeRefused(List<Blocker> blockers) implements ControllerResponse {}
 
-    /** Whether the topology of {@code epoch} has the requested pieces. They move to other nodes afterwards. */
+    /** Whether the topology of {@code epoch} has the requested partitions. They move to other nodes afterwards. */
     @Tag(7352)
     record SplitProgress(long epoch, boolean isComplete) implements ControllerResponse {}
 

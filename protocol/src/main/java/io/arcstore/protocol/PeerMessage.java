@@ -33,7 +33,7 @@ public sealed interface PeerMessage {
     @Tag(4398)
     record Consensus(long arcId, RaftMessage message) implements PeerMessage {}
 
-    /** Asks a witness about reads that have already arrived at the sender. {@code round} never repeats. */
+    /** Asks a confirming voter about reads that have already arrived at the sender. {@code round} never repeats. */
     @Tag(8154)
     record ReadProbe(long round, List<ProbeQuery> queries) implements PeerMessage {}
 

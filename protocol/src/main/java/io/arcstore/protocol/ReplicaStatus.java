@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one replica, as its own node sees it.
  *
- * @param lastSplitPieces the other arcs that the last split of {@code arc} created, as they were then
+ * @param lastSplitChildren the other arcs that the last split of {@code arc} created, as they were then
  * @param isVoter false while the replica recovers after a restart, or catches up as a learner
  * @param isUsageExact false while the store is still measuring the arc
  * @param liveVoters on a leader that has committed in its term, the reachable nodes that currently vote; else empty
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaStatus(
         Arc arc,
-        List<Arc> lastSplitPieces,
+        List<Arc> lastSplitChildren,
         @Nullable String leader,
         boolean isVoter,
         Usage usage,

@@ -23,18 +23,18 @@ public sealed interface Request
                 Request.Initialize,
                 Request.DeclareNodesLost,
                 Request.RelayReports,
-                SurveyRequest,
+                StatisticsRequest,
                 ControllerRequest,
                 CredentialRequest,
                 RepairRequest,
                 ScrubRequest,
                 Request.DescribeNode,
-                PieceRequest {
+                PartitionRequest {
     /**
      * One linearizable snapshot of several scans; any voting owner answers with a {@link Response.ReadResult}.
      *
      * <p>With a {@code root}, all scans lie in its subtree. The request goes to the arc that encloses all scans or, if
-     * none does, to the arc that contains {@code root}, which coordinates the pieces.
+     * none does, to the arc that contains {@code root}, which coordinates the partitions.
      *
      * <p>Without a root, the scans are clipped to the arc, and are refused unless {@code arcEpoch} is exactly its epoch.
      *
@@ -44,13 +44,13 @@ public sealed interface Request
     record Read(long arcId, long arcEpoch, @Nullable Position root, List<Scan> scans) implements Request {}
 
     /**
-     * A read whose sender also sends a {@link Probe} to {@code witnessId}. A leader that forms a quorum with that node answers with a
+     * A read whose sender also sends a {@link Probe} to {@code confirmingVoterId}. A leader that forms a quorum with that node answers with a
      * {@link Response.TentativeResult}. Any other node treats it as {@code read}.
      */
     @Tag(43475)
-    record TentativeRead(Read read, String witnessId) implements Request {}
+    record TentativeRead(Read read, String confirmingVoterId) implements Request {}
 
-    /** Asks a witness for a {@link Response.ProbeResult}. */
+    /** Asks a confirming voter for a {@link Response.ProbeResult}. */
     @Tag(54028)
     record Probe(long arcId) implements Request {}
 
@@ -62,7 +62,7 @@ public sealed interface Request
      * write, to the arc that contains its first mutation, until that arc answers SPANS_ARCS: this proves that no
      * single-arc attempt has been or will be applied.
      *
-     * @param floorIndex a log index of the arc that the sender saw before the first unanswered attempt, or 0. Whenever
+     * @param lowWatermark a log index of the arc that the sender saw before the first unanswered attempt, or 0. Whenever
      *     an attempt goes to a different arc than the one before, the sender lowers it to that arc's
      *     {@link Arc#firstIndex} at most. On STALE_FLOOR the sender takes the index of the refusal and retries, unless
      *     {@code isRetry}, in which case the outcome is unknown.
@@ -74,7 +74,7 @@ public sealed interface Request
             long arcId,
             long arcEpoch,
             RequestId id,
-            long floorIndex,
+            long lowWatermark,
             boolean isRetry,
             boolean isCrossArc,
             Position root,

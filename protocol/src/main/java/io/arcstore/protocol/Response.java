@@ -17,21 +17,21 @@ public sealed interface Response
                 Response.TentativeResult,
                 Response.ProbeResult,
                 Response.WriteResult,
-                Response.Refusal,
+                Response.ErrorResponse,
                 Response.TopologyResult,
                 Response.NodeStatus,
                 Response.Done,
-                SurveyResponse,
+                StatisticsResponse,
                 ControllerResponse,
                 CredentialResponse,
                 RepairResponse,
                 Response.NodeDescription,
-                Response.PieceResult,
-                Response.VoteResult {
-    /** Returns this response as a {@code type}, or throws a {@link Refusal} as an {@link ArcstoreException}. */
+                Response.PartitionResult,
+                Response.PrepareResponse {
+    /** Returns this response as a {@code type}, or throws a {@link ErrorResponse} as an {@link ArcstoreException}. */
     default <T extends Response> T requireType(Class<T> type) {
-        if (this instanceof Refusal refusal) {
-            throw new ArcstoreException(refusal.code(), refusal.message());
+        if (this instanceof ErrorResponse errorResponse) {
+            throw new ArcstoreException(errorResponse.code(), errorResponse.message());
         }
         return type.cast(this);
     }
@@ -39,7 +39,7 @@ public sealed interface Response
     /**
      * One result per scan.
      *
-     * @param appliedIndex a log index of the addressed arc, for the floor index of later writes
+     * @param appliedIndex a log index of the addressed arc, for the low watermark of later writes
      * @param nodes every node that took part
      */
     @Tag(46858)
@@ -48,14 +48,14 @@ public sealed interface Response
 
     /**
      * A result that may be stale. It is linearizable only together with a {@link ProbeResult} for the same arc that was requested
-     * after the read began, has {@code witnessToken}, and has a term of at most {@code leaderTerm}.
+     * after the read began, has {@code confirmingVoterIncarnationId}, and has a term of at most {@code leaderTerm}.
      */
     @Tag(42069)
-    record TentativeResult(ReadResult result, long leaderTerm, long witnessToken) implements Response {}
+    record TentativeResult(ReadResult result, long leaderTerm, long confirmingVoterIncarnationId) implements Response {}
 
-    /** The replica instance on a witness, and its term. The token is 0 if the node has no replica. */
+    /** The replica instance on a confirming voter, and its term. The incarnation id is 0 if the node has no replica. */
     @Tag(20830)
-    record ProbeResult(long token, long term) implements Response {}
+    record ProbeResult(long incarnationId, long term) implements Response {}
 
     /** The write is durable. Every document that it stored has {@code version}. */
     @Tag(42419)
@@ -70,7 +70,7 @@ public sealed interface Response
      * @param routes descriptors that may be newer than those of the caller, and than any topology
      */
     @Tag(6608)
-    record Refusal(
+    record ErrorResponse(
             ErrorCode code,
             String message,
             boolean isFinal,
@@ -80,8 +80,8 @@ public sealed interface Response
             List<Arc> routes)
             implements Response {
         /** Creates a refusal of this attempt only, without routing information. */
-        public static Refusal of(ErrorCode code, String message) {
-            return new Refusal(code, message, false, 0, 0, null, List.of());
+        public static ErrorResponse of(ErrorCode code, String message) {
+            return new ErrorResponse(code, message, false, 0, 0, null, List.of());
         }
     }
 
@@ -117,18 +117,18 @@ public sealed interface Response
     record NodeDescription(Member member, @Nullable String clusterId) implements Response {}
 
     /**
-     * The part of one piece in a read. {@code lastVersion} changes with every write that its arc applies.
+     * The part of one partition in a read. {@code lastVersion} changes with every write that its arc applies.
      *
-     * @param leaderHint where to send the next read, because only the leader can hold commits
+     * @param leaderHint where to send the next read, because only the leader can pause commits
      */
     @Tag(43448)
-    record PieceResult(
+    record PartitionResult(
             long lastVersion,
             List<String> nodes,
             List<ScanResult> results,
             @Nullable String leaderHint) implements Response {}
 
-    /** The piece is prepared. */
+    /** The partition is prepared. */
     @Tag(22319)
-    record VoteResult(Vote vote) implements Response {}
+    record PrepareResponse(PrepareResult prepareResult) implements Response {}
 }

@@ -2,9 +2,9 @@ package io.arcstore.raft;
 
 import static io.arcstore.raft.RaftHost.RECOVERY_TERM_GAP;
 
-import io.arcstore.raft.Ballot.Outcome;
 import io.arcstore.raft.RaftMessage.VoteReply;
 import io.arcstore.raft.RaftMessage.VoteRequest;
+import io.arcstore.raft.VoteTracker.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,14 +12,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Pre-votes and votes, as candidate and as voter. {@link Ballot} says which votes suffice. */
+/** Pre-votes and votes, as candidate and as voter. {@link VoteTracker} says which votes suffice. */
 final class Election {
     private static final long RANK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final int MAX_BACKOFF_DOUBLINGS = 5;
     /** How long a candidate has for the rest of its election before it, or a node that voted for it, starts another. */
     private static final long COMPLETION_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-    /** How many rounds a replica without a seat leaves to the voters when these can elect a leader by themselves. */
+    /** How many rounds a replica that is no voter leaves to the voters when these can elect a leader by themselves. */
     private static final int NON_VOTER_DEFERRED_ROUNDS = 3;
 
     /** How far a vote may be above the stored term, so that the next recovery's term exceeds every term that had a leader. */
@@ -28,7 +28,7 @@ final class Election {
     private static final long NO_ROUND = 0;
     private static final long NO_CANDIDATE = -1;
 
-    private final Replica replica;
+    private final RaftNode replica;
     private final RaftHost host;
     /** The round that got the vote of this instance in the current term. An earlier process may have voted in the stored one. */
     private long votedRound = NO_CANDIDATE;
@@ -42,7 +42,7 @@ final class Election {
     private static final class Round {
         final VoteRequest request;
         final boolean hasTermGap;
-        final Ballot ballot = new Ballot();
+        final VoteTracker voteTracker = new VoteTracker();
         boolean isConfirming;
 
         Round(VoteRequest request, boolean hasTermGap) {
@@ -51,7 +51,7 @@ final class Election {
         }
     }
 
-    Election(Replica replica) {
+    Election(RaftNode replica) {
         this.replica = replica;
         this.host = replica.host;
     }
@@ -144,7 +144,7 @@ final class Election {
 
     void onVoteReply(String voterId, VoteReply reply) {
         if (round != null && round.request.round() == reply.round() && reply.isGranted()) {
-            round.ballot.addVote(voterId, reply);
+            round.voteTracker.addVote(voterId, reply);
             countVotes(round, false);
         }
     }
@@ -172,7 +172,7 @@ final class Election {
         return new VoteReply(
                 replica.getTerm(),
                 request.round(),
-                replica.self.token(),
+                replica.self.incarnationId(),
                 isGranted,
                 replica.log.getLostEnd().isAfter(getLogEnd(request)),
                 replica.log.getMembership() == null && replica.log.getLostEnd().equals(LogPosition.NONE));
@@ -191,12 +191,12 @@ final class Election {
     private void countVotes(Round counted, boolean areNodesConfirmed) {
         Membership membership = replica.getMembership();
         boolean hasLostNodes = !host.getLostNodes().isEmpty();
-        Outcome outcome = counted.ballot.getOutcome(membership, getRequiredNodes(), host.getLostNodes());
+        Outcome outcome = counted.voteTracker.getOutcome(membership, getRequiredNodes(), host.getLostNodes());
         if (outcome == Outcome.INSUFFICIENT) {
             return;
         }
         isBlockedByLogLoss = outcome == Outcome.ALL_NODES
-                && counted.ballot.mayHaveLostCommit(membership)
+                && counted.voteTracker.mayHaveLostCommit(membership)
                 && !host.isLogLossAccepted();
         if (isBlockedByLogLoss) {
             return;
@@ -213,18 +213,18 @@ final class Election {
         } else if (outcome == Outcome.QUORUM) {
             replica.becomeLeader(null);
         } else if (counted.hasTermGap && outcome == Outcome.SURVIVORS) {
-            replica.becomeLeader(counted.ballot.replaceTokens(membership, false));
+            replica.becomeLeader(counted.voteTracker.replaceIncarnationIds(membership, false));
         } else if (counted.hasTermGap && (areNodesConfirmed || hasLostNodes)) {
-            replica.becomeLeader(counted.ballot.replaceTokens(membership, hasLostNodes));
+            replica.becomeLeader(counted.voteTracker.replaceIncarnationIds(membership, hasLostNodes));
         } else if (counted.hasTermGap && !counted.isConfirming) {
             counted.isConfirming = true;
             long confirmedRoundId = counted.request.round();
-            int voteCount = counted.ballot.getVoteCount();
+            int voteCount = counted.voteTracker.getVoteCount();
             host.confirmInvolvedNodes(() -> {
                 // A vote that arrived after the confirmation began is not covered by it.
                 if (round != null
                         && round.request.round() == confirmedRoundId
-                        && round.ballot.getVoteCount() == voteCount) {
+                        && round.voteTracker.getVoteCount() == voteCount) {
                     countVotes(round, true);
                 }
             });
@@ -248,14 +248,14 @@ final class Election {
     }
 
     /**
-     * Returns how many reachable nodes start an election before this one: the preferred leader, then by seat order. A replica
+     * Returns how many reachable nodes start an election before this one: the preferred leader, then by voter order. A replica
      * with an apply backlog comes last.
      */
     private int getRank() {
         List<String> nodeIds = new ArrayList<>(replica.getMembership().getNodeIds());
         nodeIds.removeIf(nodeId -> !replica.isReachable(nodeId));
-        nodeIds.sort(
-                Comparator.comparing(nodeId -> !nodeId.equals(replica.getGoal().preferredLeader())));
+        nodeIds.sort(Comparator.comparing(
+                nodeId -> !nodeId.equals(replica.getTargetConfiguration().preferredLeader())));
         int rank = nodeIds.indexOf(replica.self.nodeId());
         return rank < 0 || host.hasApplyBacklog() ? nodeIds.size() : rank;
     }

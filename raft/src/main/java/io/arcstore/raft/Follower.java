@@ -6,7 +6,7 @@ import io.arcstore.raft.RaftMessage.AppendRejected;
 
 /** Accepts the appends of the leader of the current term. It acknowledges only what is both verified and durable. */
 final class Follower {
-    private final Replica replica;
+    private final RaftNode replica;
     private final RaftLog log;
     /** The highest index known to equal the log of the current leader. */
     private long verifiedIndex;
@@ -14,7 +14,7 @@ final class Follower {
     private long acknowledgedIndex;
     private long retainIndex;
 
-    Follower(Replica replica) {
+    Follower(RaftNode replica) {
         this.replica = replica;
         this.log = replica.log;
     }
@@ -69,7 +69,7 @@ final class Follower {
                 leaderId,
                 new AppendAccepted(
                         replica.getTerm(),
-                        replica.self.token(),
+                        replica.self.incarnationId(),
                         acknowledgedIndex,
                         log.getCommitIndex(),
                         replica.host.hasApplyBacklog()));
@@ -85,7 +85,7 @@ final class Follower {
                 leaderId,
                 new AppendRejected(
                         replica.getTerm(),
-                        replica.self.token(),
+                        replica.self.incarnationId(),
                         append.previousIndex(),
                         replica.hasState() ? hintIndex : 0));
     }

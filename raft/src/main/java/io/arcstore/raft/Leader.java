@@ -11,16 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: replication and the commit index. It exists only while the replica leads. */
 final class Leader {
-    private final Replica replica;
+    private final RaftNode replica;
     private final RaftLog log;
     private final long firstIndexOfTerm;
     private final Map<String, Progress> followers = new LinkedHashMap<>();
     private final Reconfiguration reconfiguration;
     private final LeadershipTransfer transfer;
-    private boolean isCommitHeld;
+    private boolean isCommitPaused;
 
     /** The last entry of the log is the first of this term. */
-    Leader(Replica replica) {
+    Leader(RaftNode replica) {
         this.replica = replica;
         this.log = replica.log;
         this.firstIndexOfTerm = log.getLastIndex();
@@ -46,9 +46,9 @@ final class Leader {
         return replica.getMembership().hasQuorum(this::canVote);
     }
 
-    boolean canVote(Voter seat) {
-        Progress progress = followers.get(seat.nodeId());
-        return progress == null ? seat.equals(replica.self) : progress.canVote(seat);
+    boolean canVote(Voter voter) {
+        Progress progress = followers.get(voter.nodeId());
+        return progress == null ? voter.equals(replica.self) : progress.canVote(voter);
     }
 
     /** Returns the instance on {@code nodeId} if it is reachable and holds the log up to {@code index}. */
@@ -58,7 +58,7 @@ final class Leader {
             return replica.self;
         }
         Progress progress = followers.get(nodeId);
-        return progress != null && progress.hasReached(index) ? new Voter(nodeId, progress.getToken()) : null;
+        return progress != null && progress.hasReached(index) ? new Voter(nodeId, progress.getIncarnationId()) : null;
     }
 
     boolean hasApplyBacklog(String nodeId) {
@@ -70,7 +70,7 @@ final class Leader {
         Membership membership = replica.getMembership();
         boolean isSettled = hasCommittedInTerm() && !membership.isJoint();
         return membership.voters().stream()
-                .filter(seat -> isSettled && seat.equals(findInstanceAt(seat.nodeId(), log.getMembershipIndex())))
+                .filter(voter -> isSettled && voter.equals(findInstanceAt(voter.nodeId(), log.getMembershipIndex())))
                 .map(Voter::nodeId)
                 .toList();
     }
@@ -127,15 +127,15 @@ final class Leader {
         }
     }
 
-    void setCommitHeld(boolean isHeld) {
-        isCommitHeld = isHeld;
+    void setCommitPaused(boolean isPaused) {
+        isCommitPaused = isPaused;
         advanceCommit();
     }
 
     void advanceCommit() {
         long index = replica.getMembership().getQuorumIndex(this::getMatchIndex);
         // An entry of an earlier term can be overwritten even if a majority holds it, so it commits only indirectly.
-        if (index >= firstIndexOfTerm && !isCommitHeld) {
+        if (index >= firstIndexOfTerm && !isCommitPaused) {
             log.commitTo(index);
         }
     }
@@ -159,20 +159,20 @@ final class Leader {
         return isActive || log.getCommitIndex() < log.getLastIndex();
     }
 
-    private long getMatchIndex(Voter seat) {
-        Progress progress = followers.get(seat.nodeId());
+    private long getMatchIndex(Voter voter) {
+        Progress progress = followers.get(voter.nodeId());
         if (progress != null) {
-            return progress.getMatchIndex(seat);
+            return progress.getMatchIndex(voter);
         }
-        return seat.equals(replica.self) ? replica.persistence.getDurableIndex() : 0;
+        return voter.equals(replica.self) ? replica.persistence.getDurableIndex() : 0;
     }
 
     /** Replicates to the members and, as learners, to the future owners. Former members stay until their removal commits. */
     private void updateFollowers() {
         Membership membership = replica.getMembership();
         List<String> nodeIds = new ArrayList<>(membership.getNodeIds());
-        if (replica.getGoal().epoch() > membership.epoch()) {
-            nodeIds.addAll(replica.getGoal().owners());
+        if (replica.getTargetConfiguration().epoch() > membership.epoch()) {
+            nodeIds.addAll(replica.getTargetConfiguration().owners());
         }
         for (String nodeId : nodeIds) {
             if (!nodeId.equals(replica.self.nodeId()) && !followers.containsKey(nodeId)) {

@@ -14,14 +14,14 @@ final class LeadershipTransfer {
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Replica replica;
+    private final RaftNode replica;
     private final Leader leader;
     private @Nullable String targetId;
     private boolean isTimeoutSent;
     /** The end of the transfer in progress, or else the earliest start of the next one. */
     private long deadlineNanos;
 
-    LeadershipTransfer(Replica replica, Leader leader) {
+    LeadershipTransfer(RaftNode replica, Leader leader) {
         this.replica = replica;
         this.leader = leader;
         this.deadlineNanos = replica.host.getNanos();
@@ -64,7 +64,7 @@ final class LeadershipTransfer {
 
     private @Nullable String findTarget() {
         Membership membership = replica.getMembership();
-        String preferredId = replica.getGoal().preferredLeader();
+        String preferredId = replica.getTargetConfiguration().preferredLeader();
         boolean mustLeave = !replica.host.canLead() || !membership.getNodeIds().contains(replica.self.nodeId());
         boolean isPreferredReady = preferredId != null
                 && !preferredId.equals(replica.self.nodeId())
@@ -73,8 +73,8 @@ final class LeadershipTransfer {
             return null;
         }
         return membership.voters().stream()
-                .filter(seat -> !seat.equals(replica.self)
-                        && seat.equals(leader.findInstanceAt(seat.nodeId(), replica.log.getCommitIndex())))
+                .filter(voter -> !voter.equals(replica.self)
+                        && voter.equals(leader.findInstanceAt(voter.nodeId(), replica.log.getCommitIndex())))
                 .map(Voter::nodeId)
                 .filter(nodeId -> mustLeave || (nodeId.equals(preferredId) && !leader.hasApplyBacklog(nodeId)))
                 .min(Comparator.comparing(leader::hasApplyBacklog).thenComparing(nodeId -> !nodeId.equals(preferredId)))

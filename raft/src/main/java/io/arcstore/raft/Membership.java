@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * The voters of a group. It takes effect when it is appended to a log. During a joint change, {@code outgoing} is not
- * empty and a quorum needs a majority of the seats of both sets.
+ * empty and a quorum needs a majority of the voters of both sets.
  *
  * @param epoch the placement epoch that chose the nodes of {@code voters}
  */
@@ -27,7 +27,7 @@ public record Membership(long epoch, List<Voter> voters, List<Voter> outgoing) {
         return !outgoing.isEmpty();
     }
 
-    /** Returns the distinct nodes of both sets, those of vacant seats included. */
+    /** Returns the distinct nodes of both sets, those of demoted voters included. */
     public List<String> getNodeIds() {
         return Stream.concat(voters.stream(), outgoing.stream())
                 .map(Voter::nodeId)
@@ -39,33 +39,34 @@ public record Membership(long epoch, List<Voter> voters, List<Voter> outgoing) {
         return voters.contains(voter) || outgoing.contains(voter);
     }
 
-    /** Returns whether the occupied seats that satisfy {@code predicate} are a majority of each set. */
+    /** Returns whether the active voters that satisfy {@code predicate} are a majority of each set. */
     public boolean hasQuorum(Predicate<Voter> predicate) {
-        return isQuorum(selectOccupiedSeats(predicate));
+        return isQuorum(selectActiveVoters(predicate));
     }
 
-    /** Returns the number of seats in both sets. */
-    public int getSeatCount() {
+    /** Returns the number of voters in both sets. */
+    public int getVoterCount() {
         return voters.size() + outgoing.size();
     }
 
-    /** Returns a seat by its index: those of {@code voters} come first. */
-    public Voter getSeat(int index) {
+    /** Returns a voter by its index: those of {@code voters} come first. */
+    public Voter getVoter(int index) {
         return index < voters.size() ? voters.get(index) : outgoing.get(index - voters.size());
     }
 
-    /** Returns whether {@code seatBits}, a bit set of the indexes of occupied seats, has a majority of each set. */
-    public boolean isQuorum(int seatBits) {
-        return isMajority(voters, seatBits) && (outgoing.isEmpty() || isMajority(outgoing, seatBits >>> voters.size()));
+    /** Returns whether {@code voterBits}, a bit set of the indexes of active voters, has a majority of each set. */
+    public boolean isQuorum(int voterBits) {
+        return isMajority(voters, voterBits)
+                && (outgoing.isEmpty() || isMajority(outgoing, voterBits >>> voters.size()));
     }
 
-    /** Returns whether, in each set, every possible majority includes a seat that satisfies {@code predicate}. */
+    /** Returns whether, in each set, every possible majority includes a voter that satisfies {@code predicate}. */
     boolean intersectsEveryQuorum(Predicate<Voter> predicate) {
-        int otherSeatBits = selectOccupiedSeats(predicate.negate());
-        return !isMajority(voters, otherSeatBits) && !isMajority(outgoing, otherSeatBits >>> voters.size());
+        int otherVoterBits = selectActiveVoters(predicate.negate());
+        return !isMajority(voters, otherVoterBits) && !isMajority(outgoing, otherVoterBits >>> voters.size());
     }
 
-    /** Returns the highest index that a quorum has reached, given the index of each seat. */
+    /** Returns the highest index that a quorum has reached, given the index of each voter. */
     long getQuorumIndex(ToLongFunction<Voter> indexOfVoter) {
         long index = getMajorityIndex(voters, indexOfVoter);
         return outgoing.isEmpty() ? index : Math.min(index, getMajorityIndex(outgoing, indexOfVoter));
@@ -78,26 +79,26 @@ public record Membership(long epoch, List<Voter> voters, List<Voter> outgoing) {
                 outgoing.stream().map(mapper).toList());
     }
 
-    private int selectOccupiedSeats(Predicate<Voter> predicate) {
-        int seatBits = 0;
-        for (int index = 0; index < getSeatCount(); index++) {
-            Voter seat = getSeat(index);
-            if (!seat.isVacant() && predicate.test(seat)) {
-                seatBits |= 1 << index;
+    private int selectActiveVoters(Predicate<Voter> predicate) {
+        int voterBits = 0;
+        for (int index = 0; index < getVoterCount(); index++) {
+            Voter voter = getVoter(index);
+            if (!voter.isDemoted() && predicate.test(voter)) {
+                voterBits |= 1 << index;
             }
         }
-        return seatBits;
+        return voterBits;
     }
 
-    /** Bit {@code i} of {@code seatBits} stands for element {@code i} of {@code seats}; higher bits are ignored. */
-    private static boolean isMajority(List<Voter> seats, int seatBits) {
-        return Integer.bitCount(seatBits & ((1 << seats.size()) - 1)) > seats.size() / 2;
+    /** Bit {@code i} of {@code voterBits} stands for element {@code i} of {@code voterSet}; higher bits are ignored. */
+    private static boolean isMajority(List<Voter> voterSet, int voterBits) {
+        return Integer.bitCount(voterBits & ((1 << voterSet.size()) - 1)) > voterSet.size() / 2;
     }
 
-    private static long getMajorityIndex(List<Voter> seats, ToLongFunction<Voter> indexOfVoter) {
-        long[] indexes = new long[seats.size()];
-        for (int seat = 0; seat < indexes.length; seat++) {
-            indexes[seat] = seats.get(seat).isVacant() ? 0 : indexOfVoter.applyAsLong(seats.get(seat));
+    private static long getMajorityIndex(List<Voter> voterSet, ToLongFunction<Voter> indexOfVoter) {
+        long[] indexes = new long[voterSet.size()];
+        for (int voter = 0; voter < indexes.length; voter++) {
+            indexes[voter] = voterSet.get(voter).isDemoted() ? 0 : indexOfVoter.applyAsLong(voterSet.get(voter));
         }
         Arrays.sort(indexes);
         return indexes[(indexes.length - 1) / 2];

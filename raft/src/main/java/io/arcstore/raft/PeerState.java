@@ -6,7 +6,7 @@ public enum PeerState {
     STABLE,
     REACHABLE,
     UNREACHABLE,
-    /** Unreachable for long enough to lose its seats. */
+    /** Unreachable for long enough to be demoted. */
     DEMOTABLE;
 
     public boolean isReachable() {

@@ -8,19 +8,19 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Replication from a leader to one node. It probes with empty appends until the logs match, then pipelines entries.
- * A reply with a new token comes from a new instance, whose log is unknown, so everything starts over.
+ * A reply with a new incarnation id comes from a new instance, whose log is unknown, so everything starts over.
  */
 final class Progress {
-    private static final long UNKNOWN_TOKEN = Voter.VACANT;
+    private static final long UNKNOWN_INCARNATION_ID = Voter.DEMOTED;
     private static final int MAX_APPEND_BYTES = 1 << 20;
     private static final int MAX_UNACKNOWLEDGED_BYTES = 8 << 20;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long COMMIT_ANNOUNCEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final String nodeId;
-    private final Replica replica;
+    private final RaftNode replica;
     private final RaftLog log;
-    private long token = UNKNOWN_TOKEN;
+    private long incarnationId = UNKNOWN_INCARNATION_ID;
     private boolean isProbing = true;
     private long matchIndex;
     /** The last index sent, or while probing the index that is probed. */
@@ -32,7 +32,7 @@ final class Progress {
     private long lastSendNanos;
     private long retryDeadlineNanos;
 
-    Progress(String nodeId, Replica replica) {
+    Progress(String nodeId, RaftNode replica) {
         this.nodeId = nodeId;
         this.replica = replica;
         this.log = replica.log;
@@ -40,22 +40,23 @@ final class Progress {
         this.sentIndex = Math.max(log.getBaseIndex(), log.getLastIndex() - 1);
     }
 
-    long getToken() {
-        return token;
+    long getIncarnationId() {
+        return incarnationId;
     }
 
     long getMatchIndex() {
         return matchIndex;
     }
 
-    /** Returns the index that counts for {@code seat}: 0 unless this is the instance that holds it. */
-    long getMatchIndex(Voter seat) {
-        return seat.token() == token ? matchIndex : 0;
+    /** Returns the index that counts for {@code voter}: 0 unless it names this instance. */
+    long getMatchIndex(Voter voter) {
+        return voter.incarnationId() == incarnationId ? matchIndex : 0;
     }
 
-    /** Returns false if the node is unreachable, or is known to run another instance than that of {@code seat}. */
-    boolean canVote(Voter seat) {
-        return (token == UNKNOWN_TOKEN || token == seat.token()) && replica.isReachable(nodeId);
+    /** Returns false if the node is unreachable, or is known to run another instance than that of {@code voter}. */
+    boolean canVote(Voter voter) {
+        return (incarnationId == UNKNOWN_INCARNATION_ID || incarnationId == voter.incarnationId())
+                && replica.isReachable(nodeId);
     }
 
     boolean hasReached(long index) {
@@ -67,11 +68,11 @@ final class Progress {
     }
 
     void onRestart() {
-        changeInstance(UNKNOWN_TOKEN);
+        changeInstance(UNKNOWN_INCARNATION_ID);
     }
 
     void onAccepted(AppendAccepted accepted) {
-        changeInstanceIfNew(accepted.token());
+        changeInstanceIfNew(accepted.incarnationId());
         hasApplyBacklog = accepted.hasApplyBacklog();
         acknowledgedCommitIndex = Math.max(acknowledgedCommitIndex, accepted.commitIndex());
         if (isProbing || accepted.matchIndex() > matchIndex) {
@@ -83,7 +84,7 @@ final class Progress {
     }
 
     void onRejected(AppendRejected rejected, long retainIndex) {
-        changeInstanceIfNew(rejected.token());
+        changeInstanceIfNew(rejected.incarnationId());
         boolean isStale = isProbing ? rejected.previousIndex() != sentIndex : rejected.previousIndex() < matchIndex;
         if (!isStale) {
             isProbing = true;
@@ -161,14 +162,14 @@ final class Progress {
                         previousIndex == log.getBaseIndex()));
     }
 
-    private void changeInstanceIfNew(long replyToken) {
-        if (replyToken != token) {
-            changeInstance(replyToken);
+    private void changeInstanceIfNew(long replyIncarnationId) {
+        if (replyIncarnationId != incarnationId) {
+            changeInstance(replyIncarnationId);
         }
     }
 
-    private void changeInstance(long newToken) {
-        token = newToken;
+    private void changeInstance(long newIncarnationId) {
+        incarnationId = newIncarnationId;
         isProbing = true;
         matchIndex = 0;
         acknowledgedCommitIndex = 0;

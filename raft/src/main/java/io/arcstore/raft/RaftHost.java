@@ -3,7 +3,7 @@ package io.arcstore.raft;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The environment of a {@link Replica}. No method calls back into the replica before it returns. */
+/** The environment of a {@link RaftNode}. No method calls back into the replica before it returns. */
 public interface RaftHost {
     /** The least increase of the term when restarted nodes vote, so that no forgotten term is used twice. */
     long RECOVERY_TERM_GAP = 1L << 24;
@@ -20,7 +20,7 @@ public interface RaftHost {
     void persist(LogSlice slice, Runnable onDurable);
 
     /**
-     * Reports that the current term of the log has increased. The host may give a later instance the same token only if that
+     * Reports that the current term of the log has increased. The host may give a later instance the same incarnation id only if that
      * instance has this term, and every entry that was reported as durable.
      */
     void onTermChanged();

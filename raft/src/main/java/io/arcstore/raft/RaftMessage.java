@@ -26,17 +26,17 @@ public sealed interface RaftMessage {
             implements RaftMessage {}
 
     /**
-     * The log of the instance {@code token} is durable and equal to the leader's up to {@code matchIndex}.
+     * The log of the instance {@code incarnationId} is durable and equal to the leader's up to {@code matchIndex}.
      *
      * @param hasApplyBacklog see {@link RaftHost#hasApplyBacklog}
      */
     @Tag(53705)
-    record AppendAccepted(long term, long token, long matchIndex, long commitIndex, boolean hasApplyBacklog)
+    record AppendAccepted(long term, long incarnationId, long matchIndex, long commitIndex, boolean hasApplyBacklog)
             implements RaftMessage {}
 
     /** The log did not match at {@code previousIndex}. The leader should continue after {@code hintIndex}. */
     @Tag(51629)
-    record AppendRejected(long term, long token, long previousIndex, long hintIndex) implements RaftMessage {}
+    record AppendRejected(long term, long incarnationId, long previousIndex, long hintIndex) implements RaftMessage {}
 
     /** A request for a vote in {@code term}. {@code round} is random, and ties replies to one attempt of one instance. */
     @Tag(25641)
@@ -44,7 +44,7 @@ public sealed interface RaftMessage {
             implements RaftMessage {}
 
     /**
-     * The answer of the instance {@code token}, whose own term is {@code term}.
+     * The answer of the instance {@code incarnationId}, whose own term is {@code term}.
      *
      * @param hasLostEntries whether the voter may have acknowledged, and lost, entries that the candidate lacks
      * @param isEmpty whether the voter knows of no log of its own, as on a disk that was emptied
@@ -53,7 +53,7 @@ public sealed interface RaftMessage {
     record VoteReply(
             long term,
             long round,
-            long token,
+            long incarnationId,
             boolean isGranted,
             @OptionalField(1) boolean hasLostEntries,
             @OptionalField(2) boolean isEmpty)

@@ -6,19 +6,19 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Steers the membership toward the goal. A move, the admission of a restarted replica and the demotion of a dead one
- * are all the same joint change, so each needs a majority of the old seats, in which a restarted node does not count.
+ * Steers the membership toward the target configuration. A move, the admission of a restarted replica and the demotion of a dead one
+ * are all the same joint change, so each needs a majority of the old voters, in which a restarted node does not count.
  */
 final class Reconfiguration {
     /** A replica has caught up once it holds what was committed about this long ago. */
     private static final long CATCH_UP_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private final Replica replica;
+    private final RaftNode replica;
     private final Leader leader;
     private long catchUpIndex;
     private long catchUpIndexNanos;
 
-    Reconfiguration(Replica replica, Leader leader) {
+    Reconfiguration(RaftNode replica, Leader leader) {
         this.replica = replica;
         this.leader = leader;
         this.catchUpIndex = replica.log.getLastIndex();
@@ -45,53 +45,53 @@ final class Reconfiguration {
     }
 
     private @Nullable Membership findJointMembership(Membership current) {
-        Goal goal = replica.getGoal();
-        if (goal.epoch() > current.epoch()) {
-            List<Voter> seats = chooseSeats(goal.owners(), current);
-            if (seats != null) {
-                return new Membership(goal.epoch(), seats, current.voters());
+        TargetConfiguration targetConfiguration = replica.getTargetConfiguration();
+        if (targetConfiguration.epoch() > current.epoch()) {
+            List<Voter> voters = chooseVoters(targetConfiguration.owners(), current);
+            if (voters != null) {
+                return new Membership(targetConfiguration.epoch(), voters, current.voters());
             }
         }
-        if (isEverySeatLive(current)) {
+        if (isEveryVoterLive(current)) {
             return null;
         }
-        List<Voter> seats = chooseSeats(current.getNodeIds(), current);
-        return seats == null || seats.equals(current.voters())
+        List<Voter> voters = chooseVoters(current.getNodeIds(), current);
+        return voters == null || voters.equals(current.voters())
                 ? null
-                : new Membership(current.epoch(), seats, current.voters());
+                : new Membership(current.epoch(), voters, current.voters());
     }
 
-    private boolean isEverySeatLive(Membership current) {
-        for (Voter seat : current.voters()) {
-            if (!seat.equals(leader.findInstanceAt(seat.nodeId(), 0))) {
+    private boolean isEveryVoterLive(Membership current) {
+        for (Voter voter : current.voters()) {
+            if (!voter.equals(leader.findInstanceAt(voter.nodeId(), 0))) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Returns the seats for {@code nodeIds}, or null if a new node has not caught up or they would lack a live majority. */
-    private @Nullable List<Voter> chooseSeats(List<String> nodeIds, Membership current) {
-        List<Voter> seats = new ArrayList<>();
+    /** Returns the voters for {@code nodeIds}, or null if a new node has not caught up or they would lack a live majority. */
+    private @Nullable List<Voter> chooseVoters(List<String> nodeIds, Membership current) {
+        List<Voter> voters = new ArrayList<>();
         for (String nodeId : nodeIds) {
-            Voter seat = leader.findInstanceAt(nodeId, Math.max(catchUpIndex, replica.log.getMembershipIndex()));
-            if (seat == null) {
-                seat = current.voters().stream()
-                        .filter(voter -> voter.nodeId().equals(nodeId))
+            Voter voter = leader.findInstanceAt(nodeId, Math.max(catchUpIndex, replica.log.getMembershipIndex()));
+            if (voter == null) {
+                voter = current.voters().stream()
+                        .filter(member -> member.nodeId().equals(nodeId))
                         .findFirst()
                         .orElse(null);
-                if (seat == null) {
+                if (voter == null) {
                     return null;
                 }
                 // A new owner may become the leader, and would start to time the absence afresh.
                 boolean isAbsentFromMove =
                         !replica.isReachable(nodeId) && !current.getNodeIds().containsAll(nodeIds);
                 if (isAbsentFromMove || replica.host.getPeerState(nodeId) == PeerState.DEMOTABLE) {
-                    seat = new Voter(nodeId, Voter.VACANT);
+                    voter = new Voter(nodeId, Voter.DEMOTED);
                 }
             }
-            seats.add(seat);
+            voters.add(voter);
         }
-        return new Membership(0, seats, List.of()).hasQuorum(leader::canVote) ? seats : null;
+        return new Membership(0, voters, List.of()).hasQuorum(leader::canVote) ? voters : null;
     }
 }

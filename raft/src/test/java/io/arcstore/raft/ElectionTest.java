@@ -11,7 +11,7 @@ class ElectionTest {
     private final ScriptedGroup group = new ScriptedGroup("a", "b", "c");
 
     @Test
-    void newGroupElectsOneLeaderAndSeatsEveryNode() {
+    void newGroupElectsOneLeaderAndAdmitsEveryNode() {
         assertThat(group.getLeaderIds()).containsExactly("a");
         assertThat(group.getNode("a").replica.getLiveVoters()).containsExactly("a", "b", "c");
     }
@@ -58,7 +58,7 @@ class ElectionTest {
 
     @Test
     void instanceVotesForOneRoundPerTerm() {
-        Replica voter = group.getNode("c").replica;
+        RaftNode voter = group.getNode("c").replica;
         long term = voter.getTerm() + 1;
         group.shouldHold = envelope -> true;
         voter.step("a", new VoteRequest(term, 11, false, 100, term - 1));

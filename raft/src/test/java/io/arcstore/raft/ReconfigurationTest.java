@@ -13,7 +13,7 @@ class ReconfigurationTest {
     @Test
     void moveWaitsUntilTheLearnerHasASnapshot() {
         ScriptedNode learner = group.addNode("d", null);
-        group.setGoal(new Goal(2, List.of("a", "b", "d"), null));
+        group.setTargetConfiguration(new TargetConfiguration(2, List.of("a", "b", "d"), null));
         group.run();
         assertThat(learner.snapshotRequests).contains("a");
         assertThat(leader.getMembership().getNodeIds()).containsExactly("a", "b", "c");
@@ -30,7 +30,7 @@ class ReconfigurationTest {
         restoreFromLeader(group.addNode("d", null));
         restoreFromLeader(group.addNode("e", null));
         group.shouldHold = envelope -> List.of("b", "c").contains(envelope.senderId());
-        group.setGoal(new Goal(2, List.of("a", "d", "e"), null));
+        group.setTargetConfiguration(new TargetConfiguration(2, List.of("a", "d", "e"), null));
         group.run();
         group.propose("x");
         assertThat(leader.getMembership().isJoint()).isTrue();
@@ -45,7 +45,7 @@ class ReconfigurationTest {
     @Test
     void removedLeaderHandsOverToAMember() {
         restoreFromLeader(group.addNode("d", null));
-        group.setGoal(new Goal(2, List.of("b", "c", "d"), null));
+        group.setTargetConfiguration(new TargetConfiguration(2, List.of("b", "c", "d"), null));
         group.run();
         assertThat(group.getLeaderIds()).containsExactly("b");
         assertThat(group.getNode("b").replica.getLiveVoters()).containsExactly("b", "c", "d");
@@ -55,7 +55,7 @@ class ReconfigurationTest {
     void deadVoterIsDemotedAndPromotedWhenItHasCaughtUp() {
         group.isolate("c", PeerState.DEMOTABLE);
         group.propose("x");
-        assertThat(leader.getMembership().voters()).contains(new Voter("c", Voter.VACANT));
+        assertThat(leader.getMembership().voters()).contains(new Voter("c", Voter.DEMOTED));
 
         group.reconnect("c");
         group.run();
@@ -76,7 +76,7 @@ class ReconfigurationTest {
     @Test
     void leadershipMovesToThePreferredLeaderWithEveryProposal() {
         leader.propose("x");
-        group.setGoal(new Goal(1, List.of("a", "b", "c"), "c"));
+        group.setTargetConfiguration(new TargetConfiguration(1, List.of("a", "b", "c"), "c"));
         group.run();
         assertThat(group.getLeaderIds()).containsExactly("c");
         assertThat(group.getNode("c").getCommittedCommands()).containsExactly("x");
@@ -92,11 +92,11 @@ class ReconfigurationTest {
     @Test
     void proposalsResumeWhenATransferTimesOut() {
         group.shouldHold = envelope -> envelope.message() instanceof TimeoutNow;
-        group.setGoal(new Goal(1, List.of("a", "b", "c"), "c"));
+        group.setTargetConfiguration(new TargetConfiguration(1, List.of("a", "b", "c"), "c"));
         group.runTick();
         assertThat(leader.replica.canPropose()).isFalse();
 
-        group.setGoal(Goal.NONE);
+        group.setTargetConfiguration(TargetConfiguration.NONE);
         group.run();
         assertThat(leader.replica.canPropose()).isTrue();
     }

@@ -84,14 +84,14 @@ class ReplicationTest {
     @Test
     void delayedAcknowledgementOfAReplacedInstanceDoesNotCommit() {
         List<LogSlice> oldDisk = List.copyOf(group.getNode("b").disk);
-        long oldToken = group.getNode("b").replica.getSelf().token();
+        long oldIncarnationId = group.getNode("b").replica.getSelf().incarnationId();
         group.restart("b", oldDisk);
         group.run();
         group.shouldHold = envelope -> envelope.senderId().equals("a");
         long index = leader.propose("x");
         group.run();
 
-        leader.replica.step("b", new AppendAccepted(leader.replica.getTerm(), oldToken, index, 0, false));
+        leader.replica.step("b", new AppendAccepted(leader.replica.getTerm(), oldIncarnationId, index, 0, false));
         assertThat(leader.getCommittedCommands()).isEmpty();
     }
 

@@ -71,8 +71,8 @@ final class ScriptedGroup {
         run();
     }
 
-    void setGoal(Goal goal) {
-        nodes.values().forEach(node -> node.replica.setGoal(goal));
+    void setTargetConfiguration(TargetConfiguration targetConfiguration) {
+        nodes.values().forEach(node -> node.replica.setTargetConfiguration(targetConfiguration));
     }
 
     void restart(String nodeId) {

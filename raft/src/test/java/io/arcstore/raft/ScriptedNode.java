@@ -12,7 +12,7 @@ final class ScriptedNode implements RaftHost {
     final String id;
     final List<LogSlice> disk = new ArrayList<>();
     final List<String> snapshotRequests = new ArrayList<>();
-    Replica replica;
+    RaftNode replica;
     boolean isDiskHeld;
     boolean canLead = true;
 
@@ -35,7 +35,7 @@ final class ScriptedNode implements RaftHost {
         if (initialMembership != null) {
             log.attachToState(1, 1, initialMembership);
         }
-        replica = new Replica(new Voter(id, Replica.createToken(getRandom())), log, this);
+        replica = new RaftNode(new Voter(id, RaftNode.createIncarnationId(getRandom())), log, this);
     }
 
     long propose(String command) {

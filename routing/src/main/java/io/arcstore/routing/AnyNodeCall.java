@@ -53,12 +53,12 @@ abstract class AnyNodeCall extends Call {
 
     @Override
     final void onResponse(Attempt attempt, Response response, long nowNanos) {
-        if (!(response instanceof Response.Refusal refusal)) {
+        if (!(response instanceof Response.ErrorResponse errorResponse)) {
             onResult(attempt.peer, response);
-        } else if (refusal.code() == ErrorCode.UNAUTHENTICATED || refusal.code() == ErrorCode.FORBIDDEN) {
-            fail(refusal.code(), attempt.peer + ": " + refusal.message());
+        } else if (errorResponse.code() == ErrorCode.UNAUTHENTICATED || errorResponse.code() == ErrorCode.FORBIDDEN) {
+            fail(errorResponse.code(), attempt.peer + ": " + errorResponse.message());
         } else {
-            skipPeer(attempt.peer + ": " + refusal.message());
+            skipPeer(attempt.peer + ": " + errorResponse.message());
         }
     }
 

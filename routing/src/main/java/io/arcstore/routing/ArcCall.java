@@ -40,9 +40,9 @@ abstract class ArcCall extends Call {
     abstract @Nullable Request createRequest(Arc arc);
 
     /** Returns the refusal that ends the call, or null to go on. */
-    Response.@Nullable Refusal resolveRefusal(Attempt attempt, Response.Refusal refusal) {
-        boolean mayHedgeSucceed = refusal.code() == ErrorCode.OVERLOADED && !pendingAttempts.isEmpty();
-        return isRetryable(refusal.code()) || mayHedgeSucceed ? null : refusal;
+    Response.@Nullable ErrorResponse resolveRefusal(Attempt attempt, Response.ErrorResponse errorResponse) {
+        boolean mayHedgeSucceed = errorResponse.code() == ErrorCode.OVERLOADED && !pendingAttempts.isEmpty();
+        return isRetryable(errorResponse.code()) || mayHedgeSucceed ? null : errorResponse;
     }
 
     /** Returns whether an attempt is pending, was lost, or was answered with OUTCOME_UNKNOWN. */
@@ -78,13 +78,13 @@ abstract class ArcCall extends Call {
             if (isFirstAttempt && peer.queue.isTooLong(getTimeoutNanos(), nowNanos)) {
                 complete(
                         arc,
-                        Response.Refusal.of(
+                        Response.ErrorResponse.of(
                                 ErrorCode.OVERLOADED, peer + " has more requests than it can answer in time"));
                 return deadlineNanos;
             }
             Request request = createRequest(arc);
             if (request == null) {
-                complete(arc, Response.Refusal.of(ErrorCode.STALE_EPOCH, "arc " + arc.id() + " has changed"));
+                complete(arc, Response.ErrorResponse.of(ErrorCode.STALE_EPOCH, "arc " + arc.id() + " has changed"));
                 return deadlineNanos;
             }
             dispatcher.send(this, peer, request, arc, nowNanos);
@@ -100,13 +100,13 @@ abstract class ArcCall extends Call {
         Arc arc = Objects.requireNonNull(attempt.arc);
         Route route = context.table().getRoute(arc);
         recordContact(attempt);
-        if (response instanceof Response.Refusal refusal) {
-            learnProgress(attempt, route, refusal.topologyEpoch(), refusal.appliedIndex(), nowNanos);
-            learnRoutes(attempt, route, refusal);
-            hasUnansweredAttempt |= refusal.code() == ErrorCode.OUTCOME_UNKNOWN;
-            lastProblem = attempt.peer + " answered " + refusal.code() + ": " + refusal.message();
+        if (response instanceof Response.ErrorResponse errorResponse) {
+            learnProgress(attempt, route, errorResponse.topologyEpoch(), errorResponse.appliedIndex(), nowNanos);
+            learnRoutes(attempt, route, errorResponse);
+            hasUnansweredAttempt |= errorResponse.code() == ErrorCode.OUTCOME_UNKNOWN;
+            lastProblem = attempt.peer + " answered " + errorResponse.code() + ": " + errorResponse.message();
             selection.onRefusal(this, attempt.peer, nowNanos);
-            Response.Refusal outcome = resolveRefusal(attempt, refusal);
+            Response.ErrorResponse outcome = resolveRefusal(attempt, errorResponse);
             if (outcome != null) {
                 complete(arc, outcome);
             }
@@ -144,35 +144,35 @@ abstract class ArcCall extends Call {
                 target == ArcTarget.LEADER && mayBeApplied() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE;
         String name = arc.id() == Arc.CONTROLLER_ID ? "the controller" : "arc " + arc.id();
         String message = "no result from " + name + " on " + arc.owners() + " " + cause;
-        complete(arc, Response.Refusal.of(code, lastProblem == null ? message : message + "; " + lastProblem));
+        complete(arc, Response.ErrorResponse.of(code, lastProblem == null ? message : message + "; " + lastProblem));
     }
 
     private void learnProgress(Attempt attempt, Route route, long topologyEpoch, long appliedIndex, long nowNanos) {
-        route.floorIndex = Math.max(route.floorIndex, appliedIndex);
+        route.lowWatermark = Math.max(route.lowWatermark, appliedIndex);
         if (topologyEpoch > context.table().getEpoch()) {
             context.monitor().refreshTopology(attempt.peer, nowNanos);
         }
     }
 
-    private void learnRoutes(Attempt attempt, Route route, Response.Refusal refusal) {
-        refusal.routes().forEach(context.table()::learnDescriptor);
+    private void learnRoutes(Attempt attempt, Route route, Response.ErrorResponse errorResponse) {
+        errorResponse.routes().forEach(context.table()::learnDescriptor);
         String nodeId = attempt.peer.nodeId;
-        if (refusal.leaderHint() != null) {
-            route.setLeader(refusal.leaderHint());
-        } else if (isLeadershipDoubtful(refusal.code())) {
+        if (errorResponse.leaderHint() != null) {
+            route.setLeader(errorResponse.leaderHint());
+        } else if (isLeadershipDoubtful(errorResponse.code())) {
             if (Objects.equals(route.leader, nodeId)) {
                 route.setLeader(null);
             }
-        } else if (target == ArcTarget.LEADER && refusal.code() != ErrorCode.STALE_EPOCH) {
+        } else if (target == ArcTarget.LEADER && errorResponse.code() != ErrorCode.STALE_EPOCH) {
             route.setLeader(nodeId);
         }
-        // The leader of an arc is the best guess for the pieces that were split from it.
-        for (Arc arc : refusal.routes()) {
-            Route piece = context.table().getRoute(arc);
-            if (piece.leader == null
+        // The leader of an arc is the best guess for the child arcs that were split from it.
+        for (Arc arc : errorResponse.routes()) {
+            Route childArc = context.table().getRoute(arc);
+            if (childArc.leader == null
                     && route.leader != null
-                    && piece.arc.owners().contains(route.leader)) {
-                piece.setLeader(route.leader);
+                    && childArc.arc.owners().contains(route.leader)) {
+                childArc.setLeader(route.leader);
             }
         }
     }

@@ -62,6 +62,7 @@ final class CursorCodec {
 
     private static ArcstoreException createError() {
         return new ArcstoreException(
-                ErrorCode.INVALID_REQUEST, "cursor is malformed, or belongs to another coordinate, path or order");
+                ErrorCode.INVALID_REQUEST,
+                "cursor is malformed, or belongs to another coordinate, path or placement operation");
     }
 }

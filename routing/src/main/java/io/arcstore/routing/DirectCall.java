@@ -45,6 +45,6 @@ final class DirectCall extends Call {
     private void fail(boolean mayHaveArrived, String message) {
         dispatcher.finish(this);
         callback.accept(
-                Response.Refusal.of(mayHaveArrived ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, message));
+                Response.ErrorResponse.of(mayHaveArrived ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, message));
     }
 }

@@ -96,7 +96,8 @@ final class Dispatcher {
         long nowNanos = getNanos();
         if (attempt != null) {
             attempt.peer.onAnswer(attempt.sentNanos, attempt.queueLength, nowNanos);
-            if (response instanceof Response.Refusal refusal && refusal.code() == ErrorCode.OVERLOADED) {
+            if (response instanceof Response.ErrorResponse errorResponse
+                    && errorResponse.code() == ErrorCode.OVERLOADED) {
                 attempt.peer.queue.recordOverload(attempt.queueLength, nowNanos);
             }
             attempt.call.onResponse(attempt, response, nowNanos);

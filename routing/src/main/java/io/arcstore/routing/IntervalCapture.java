@@ -19,9 +19,9 @@ import java.util.function.Consumer;
 /**
  * Captures every arc that overlaps an interval. A positive {@code minVersion} first advances the last version of each to it.
  *
- * <p>Retained snapshots of several arcs are of one moment. The first phase reads the last version of each arc and holds
- * its commits; the second takes the snapshots and releases the holds. If no version has changed, every snapshot equals
- * its arc at the moment between the phases. The holds only make that likely. See journal/backup.md.
+ * <p>Retained snapshots of several arcs are of one moment. The first phase reads the last version of each arc and pauses
+ * its commits; the second takes the snapshots and ends the commit pauses. If no version has changed, every snapshot equals
+ * its arc at the moment between the phases. The commit pauses only make that likely. See journal/backup.md.
  */
 record IntervalCapture(
         RouterContext context,
@@ -32,9 +32,9 @@ record IntervalCapture(
         long timeoutNanos,
         Consumer<List<CapturedArc>> onSuccess,
         Consumer<ArcstoreException> onFailure) {
-    private static final long FIRST_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
-    private static final int ATTEMPTS_PER_HOLD_DURATION = 4;
-    private static final int MAX_ATTEMPTS = 5 * ATTEMPTS_PER_HOLD_DURATION;
+    private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+    private static final int ATTEMPTS_PER_PAUSE_DURATION = 4;
+    private static final int MAX_ATTEMPTS = 5 * ATTEMPTS_PER_PAUSE_DURATION;
 
     void startAttempt(int attemptIndex) {
         List<Arc> arcs = context.table().findCovering(interval);
@@ -42,8 +42,8 @@ record IntervalCapture(
             onFailure.accept(new ArcstoreException(
                     ErrorCode.UNAVAILABLE,
                     arcs == null
-                            ? "epoch " + context.table().getEpoch() + " lacks some pieces of a split"
-                            : "the pieces of a split root changed during " + MAX_ATTEMPTS
+                            ? "epoch " + context.table().getEpoch() + " lacks some partitions of a split"
+                            : "the partitions of a split root changed during " + MAX_ATTEMPTS
                                     + " attempts to capture them"));
             return;
         }
@@ -56,11 +56,11 @@ record IntervalCapture(
             captureArcs(arcs, minVersion > 0 ? ArcTarget.LEADER : ArcTarget.ANY_OWNER, 0, retry, onSuccess);
             return;
         }
-        long holdNanos = FIRST_HOLD_NANOS << (attemptIndex / ATTEMPTS_PER_HOLD_DURATION);
+        long commitPauseNanos = FIRST_PAUSE_NANOS << (attemptIndex / ATTEMPTS_PER_PAUSE_DURATION);
         captureArcs(
                 arcs,
                 ArcTarget.LEADER,
-                holdNanos,
+                commitPauseNanos,
                 retry,
                 held -> captureArcs(arcs, ArcTarget.LEADER, 0, retry, captured -> {
                     if (listVersions(held).equals(listVersions(captured))) {
@@ -74,14 +74,15 @@ record IntervalCapture(
     private void captureArcs(
             List<Arc> arcs,
             ArcTarget target,
-            long holdNanos,
+            long commitPauseNanos,
             Runnable onSplit,
             Consumer<List<CapturedArc>> onCaptured) {
         Map<Long, ArcReply> replies = new TreeMap<>();
         for (Arc arc : arcs) {
             BackupRequest request = minVersion > 0
                     ? new BackupRequest.AdvanceArcVersion(arc.id(), arc.extent(), minVersion)
-                    : new CaptureArc(arc.id(), arc.extent(), snapshotId, holdNanos, isRetained && holdNanos == 0);
+                    : new CaptureArc(
+                            arc.id(), arc.extent(), snapshotId, commitPauseNanos, isRetained && commitPauseNanos == 0);
             callArc(arc, request, target, reply -> {
                 replies.put(arc.id(), reply);
                 if (replies.size() == arcs.size()) {
@@ -107,7 +108,7 @@ record IntervalCapture(
 
     private void finishPhase(List<ArcReply> replies, Runnable onSplit, Consumer<List<CapturedArc>> onCaptured) {
         for (ArcReply reply : replies) {
-            if (!(reply.response() instanceof Response.PieceResult)) {
+            if (!(reply.response() instanceof Response.PartitionResult)) {
                 ArcstoreException failure = Router.createFailure(reply.response());
                 if (failure.getCode() == ErrorCode.STALE_EPOCH) {
                     onSplit.run();
@@ -121,7 +122,7 @@ record IntervalCapture(
     }
 
     private CapturedArc toCapturedArc(ArcReply reply) {
-        Response.PieceResult result = (Response.PieceResult) reply.response();
+        Response.PartitionResult result = (Response.PartitionResult) reply.response();
         return new CapturedArc(
                 reply.arc(), snapshotId, result.lastVersion(), result.nodes().get(0));
     }

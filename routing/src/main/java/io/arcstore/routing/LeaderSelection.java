@@ -52,8 +52,8 @@ final class LeaderSelection extends OwnerSelection {
 
     @Override
     void onResult(Attempt attempt, Response response, Route route, long nowNanos) {
-        // A follower also answers the read of a piece.
-        String hint = response instanceof Response.PieceResult result ? result.leaderHint() : null;
+        // A follower also answers the read of a partition.
+        String hint = response instanceof Response.PartitionResult result ? result.leaderHint() : null;
         route.setLeader(hint == null ? attempt.peer.nodeId : hint);
     }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A peer is <em>down</em> from a connection failure until its next answer, and gets only pings. It is <em>slow</em>
  * from a stalled read until it answers a ping in time, but at least for a penalty, and reads prefer other owners. The
- * penalty grows while no read succeeds in between, as on a node that reaches clients but not its witnesses. A slow peer
+ * penalty grows while no read succeeds in between, as on a node that reaches clients but not its confirming voters. A slow peer
  * that has stopped answering altogether is also <em>silent</em>, until its next answer.
  */
 final class Peer {

@@ -4,12 +4,12 @@ import io.arcstore.model.Arc;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What is known of one arc. Only the descriptor and the floor index affect correctness; the rest are hints. */
+/** What is known of one arc. Only the descriptor and the low watermark affect correctness; the rest are hints. */
 final class Route {
     /** The newest known descriptor with this id. */
     Arc arc;
     /** The highest log index of the arc that a response or its descriptor has shown. */
-    long floorIndex;
+    long lowWatermark;
 
     @Nullable
     String leader;
@@ -34,8 +34,9 @@ final class Route {
 
     Route(Arc arc) {
         this.arc = arc;
-        // A piece inherits the evictions of its parent, so a floor of 0 would cost the first writes a refusal.
-        this.floorIndex = arc.splitEpoch() == 0 ? 0 : arc.firstIndex();
+        // A child arc inherits the evictions of its parent, so a low watermark of 0 would cost the first writes a
+        // refusal.
+        this.lowWatermark = arc.splitEpoch() == 0 ? 0 : arc.firstIndex();
     }
 
     void setLeader(@Nullable String nodeId) {

@@ -147,7 +147,7 @@ final class RouteTable {
         return selectNewest(listed, isMatch);
     }
 
-    /** Returns disjoint descriptors, by start position. They leave a gap while only some pieces of a split are known. */
+    /** Returns disjoint descriptors, by start position. They leave a gap while only some child arcs of a split are known. */
     List<Arc> findOverlapping(Interval interval) {
         List<Arc> unlisted =
                 unlistedArcs.stream().map(arc -> getRoute(arc).arc).distinct().toList();
@@ -167,13 +167,13 @@ final class RouteTable {
     /** Like {@link #findOverlapping}, but returns null if the descriptors leave a gap. */
     @Nullable
     List<Arc> findCovering(Interval interval) {
-        List<Arc> pieces = findOverlapping(interval);
+        List<Arc> childArcs = findOverlapping(interval);
         for (int stripeIndex = 0; stripeIndex < Stripe.MAX_COUNT; stripeIndex++) {
-            if (!coversInterval(pieces, stripeIndex, interval)) {
+            if (!coversInterval(childArcs, stripeIndex, interval)) {
                 return null;
             }
         }
-        return pieces;
+        return childArcs;
     }
 
     List<Peer> getCandidates(Route route) {
@@ -210,13 +210,13 @@ final class RouteTable {
                 .collect(Collectors.toCollection(ArrayList::new));
     }
 
-    private static boolean coversInterval(List<Arc> pieces, int stripeIndex, Interval interval) {
+    private static boolean coversInterval(List<Arc> childArcs, int stripeIndex, Interval interval) {
         Position coveredEnd = interval.start();
-        for (Arc piece : pieces) {
-            Stripe stripe = piece.extent().stripe();
+        for (Arc childArc : childArcs) {
+            Stripe stripe = childArc.extent().stripe();
             if ((stripe == null || stripe.index() == stripeIndex % stripe.count())
-                    && piece.extent().interval().contains(coveredEnd)) {
-                coveredEnd = piece.extent().interval().end();
+                    && childArc.extent().interval().contains(coveredEnd)) {
+                coveredEnd = childArc.extent().interval().end();
             }
         }
         return !coveredEnd.isBefore(interval.end());

@@ -36,7 +36,7 @@ public final class Router {
     private final Dispatcher dispatcher;
     private final RouteTable table;
     private final RouterContext context;
-    private final WitnessPolicy witnessPolicy;
+    private final ConfirmingVoterPolicy confirmingVoterPolicy;
     private final long clientId;
     private long writeCount;
     private long captureCount;
@@ -52,7 +52,7 @@ public final class Router {
         HedgePolicy hedgePolicy = new HedgePolicy();
         this.context = new RouterContext(
                 dispatcher, table, hedgePolicy, new ClusterMonitor(dispatcher, table, hedgePolicy, random));
-        this.witnessPolicy = new WitnessPolicy(context);
+        this.confirmingVoterPolicy = new ConfirmingVoterPolicy(context);
         this.clientId = random.nextLong();
     }
 
@@ -105,7 +105,7 @@ public final class Router {
 
     /**
      * Returns the newest known descriptors that overlap {@code interval}, by start position. It needs a topology. They
-     * can be stale, and leave a gap while only some pieces of a split are known.
+     * can be stale, and leave a gap while only some child arcs of a split are known.
      */
     public List<Arc> findArcs(Interval interval) {
         return table.findOverlapping(interval);
@@ -270,7 +270,7 @@ public final class Router {
                 timeoutNanos,
                 topology -> {
                     if (topology.findMember(node) == null) {
-                        callback.accept(Response.Refusal.of(
+                        callback.accept(Response.ErrorResponse.of(
                                 ErrorCode.INVALID_REQUEST,
                                 "node '" + node + "' is not a member in epoch " + topology.getEpoch()));
                     } else {
@@ -281,9 +281,9 @@ public final class Router {
     }
 
     /** It has no stack trace, which would show only the event loop and would make load shedding expensive. */
-    private static final class RefusalException extends ArcstoreException {
-        RefusalException(Response.Refusal refusal) {
-            super(refusal.code(), refusal.message());
+    private static final class ErrorResponseException extends ArcstoreException {
+        ErrorResponseException(Response.ErrorResponse errorResponse) {
+            super(errorResponse.code(), errorResponse.message());
         }
 
         @Override
@@ -294,15 +294,15 @@ public final class Router {
 
     /** Converts a response that is not the expected result. */
     static ArcstoreException createFailure(Response response) {
-        return response instanceof Response.Refusal refusal
-                ? new RefusalException(refusal)
+        return response instanceof Response.ErrorResponse errorResponse
+                ? new ErrorResponseException(errorResponse)
                 : new ArcstoreException(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "unexpected response " + response.getClass().getSimpleName());
     }
 
-    private static Response.Refusal createRefusal(ArcstoreException failure) {
-        return Response.Refusal.of(failure.getCode(), String.valueOf(failure.getMessage()));
+    private static Response.ErrorResponse createRefusal(ArcstoreException failure) {
+        return Response.ErrorResponse.of(failure.getCode(), String.valueOf(failure.getMessage()));
     }
 
     private RootDepths getRootDepths() {
@@ -353,12 +353,13 @@ public final class Router {
                 onFailure.accept(createFailure(reply.response()));
             }
         };
-        Peer witness = witnessPolicy.selectWitness(arcFinder);
-        if (witness == null) {
+        Peer confirmingVoter = confirmingVoterPolicy.selectConfirmingVoter(arcFinder);
+        if (confirmingVoter == null) {
             dispatcher.start(new IdempotentCall(
                     context, ArcTarget.ANY_OWNER, arcFinder, readFactory::apply, timeoutNanos, callback));
         } else {
-            new WitnessCall(context, witness, arcFinder, readFactory, timeoutNanos, callback).startRead();
+            new ConfirmingVoterCall(context, confirmingVoter, arcFinder, readFactory, timeoutNanos, callback)
+                    .startRead();
         }
     }
 

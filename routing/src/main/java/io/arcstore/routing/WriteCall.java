@@ -13,20 +13,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sender's side of the rules of {@link Request.Write}.
  *
- * <p>While {@link #mayBeApplied}, the floor index never rises, a single-arc write stays one, and only a result or a final
+ * <p>While {@link #mayBeApplied}, the low watermark never rises, a single-arc write stays one, and only a result or a final
  * refusal is reported. An attempt that was never sent, or whose refusal has arrived, does not count: it had no effect.
  */
 final class WriteCall extends ArcCall {
     private static final long NO_ARC = -1;
 
-    /** Until this age, a call with a stale floor waits for its pending attempts instead of ending with OUTCOME_UNKNOWN. */
-    private static final long STALE_FLOOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Until this age, a call with a stale low watermark waits for its pending attempts instead of ending with OUTCOME_UNKNOWN. */
+    private static final long STALE_LOW_WATERMARK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final RequestId id;
     private final WritePlan plan;
-    private long floorIndex;
-    /** The arc of the previous attempt, to whose log {@link #floorIndex} refers. */
-    private long floorArcId = NO_ARC;
+    private long lowWatermark;
+    /** The arc of the previous attempt, to whose log {@link #lowWatermark} refers. */
+    private long lowWatermarkArcId = NO_ARC;
     /** Never reset, because arcs do not merge. */
     private boolean isCrossArc;
 
@@ -54,20 +54,20 @@ final class WriteCall extends ArcCall {
     @Override
     Request createRequest(Arc arc) {
         boolean isRetry = mayBeApplied();
-        if (floorArcId != NO_ARC && floorArcId != arc.id()) {
-            floorIndex = Math.min(floorIndex, arc.firstIndex());
+        if (lowWatermarkArcId != NO_ARC && lowWatermarkArcId != arc.id()) {
+            lowWatermark = Math.min(lowWatermark, arc.firstIndex());
         } else if (!isRetry) {
-            floorIndex = context.table().getRoute(arc).floorIndex;
+            lowWatermark = context.table().getRoute(arc).lowWatermark;
         }
-        floorArcId = arc.id();
+        lowWatermarkArcId = arc.id();
         return new Request.Write(
-                arc.id(), arc.getEpoch(), id, floorIndex, isRetry, isCrossArc, plan.root(), plan.mutations());
+                arc.id(), arc.getEpoch(), id, lowWatermark, isRetry, isCrossArc, plan.root(), plan.mutations());
     }
 
     @Override
-    Response.@Nullable Refusal resolveRefusal(Attempt attempt, Response.Refusal refusal) {
+    Response.@Nullable ErrorResponse resolveRefusal(Attempt attempt, Response.ErrorResponse errorResponse) {
         Request.Write write = (Request.Write) attempt.request;
-        ErrorCode code = refusal.code();
+        ErrorCode code = errorResponse.code();
         if (code == ErrorCode.SPANS_ARCS && !write.isCrossArc()) {
             dismissAttempts();
             selection.clearRefusals();
@@ -75,27 +75,30 @@ final class WriteCall extends ArcCall {
             return null;
         }
         if (code == ErrorCode.STALE_FLOOR) {
-            return resolveStaleFloor(write, refusal);
+            return resolveStaleLowWatermark(write, errorResponse);
         }
         boolean isRoutingRefusal = isRetryable(code) || code == ErrorCode.SPANS_ARCS;
-        if (refusal.isFinal() && code != ErrorCode.OUTCOME_UNKNOWN) {
-            return isRoutingRefusal ? Response.Refusal.of(ErrorCode.UNAVAILABLE, refusal.message()) : refusal;
+        if (errorResponse.isFinal() && code != ErrorCode.OUTCOME_UNKNOWN) {
+            return isRoutingRefusal
+                    ? Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, errorResponse.message())
+                    : errorResponse;
         }
-        return isRoutingRefusal || mayBeApplied() ? null : refusal;
+        return isRoutingRefusal || mayBeApplied() ? null : errorResponse;
     }
 
-    private Response.@Nullable Refusal resolveStaleFloor(Request.Write write, Response.Refusal refusal) {
+    private Response.@Nullable ErrorResponse resolveStaleLowWatermark(
+            Request.Write write, Response.ErrorResponse errorResponse) {
         // A pending attempt can still be answered, with its result or with the proof that it had no effect.
         boolean mayBeSettled =
-                !hasUnansweredAttempt() && dispatcher.getNanos() - startNanos < STALE_FLOOR_TIMEOUT_NANOS;
+                !hasUnansweredAttempt() && dispatcher.getNanos() - startNanos < STALE_LOW_WATERMARK_TIMEOUT_NANOS;
         if (write.isRetry() && mayBeApplied() && !mayBeSettled) {
-            return Response.Refusal.of(
+            return Response.ErrorResponse.of(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "an attempt had no answer, and arc " + write.arcId()
-                            + " no longer records results since floor index " + write.floorIndex());
+                            + " no longer records results since low watermark " + write.lowWatermark());
         }
         // The route now has the index of the refusal, which the next attempt takes.
-        if (!mayBeApplied() && refusal.appliedIndex() > write.floorIndex()) {
+        if (!mayBeApplied() && errorResponse.appliedIndex() > write.lowWatermark()) {
             selection.clearRefusals();
         }
         return null;

@@ -99,7 +99,7 @@ class HedgingTest {
         Completion<Page> read = startRead();
         fixture.takeRequest("n1");
         fixture.router.onDisconnected("n1:1");
-        fixture.sendResponse(fixture.takeRequest("n2"), Response.Refusal.of(ErrorCode.NOT_OWNER, "recovering"));
+        fixture.sendResponse(fixture.takeRequest("n2"), Response.ErrorResponse.of(ErrorCode.NOT_OWNER, "recovering"));
         fixture.answerRead(fixture.takeRequest("n3"));
 
         assertThat(read.getResult().nodes()).containsExactlyInAnyOrder("n1", "n2", "n3");

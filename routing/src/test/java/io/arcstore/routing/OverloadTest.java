@@ -124,7 +124,7 @@ class OverloadTest {
             long endNanos = getStartNanos(request.node()) + serviceNanos;
             if (endNanos - fixture.getNanos() > maxWaitNanos) {
                 nodeRefusalCount++;
-                fixture.router.onResponse(request.callId(), Response.Refusal.of(ErrorCode.OVERLOADED, "full"));
+                fixture.router.onResponse(request.callId(), Response.ErrorResponse.of(ErrorCode.OVERLOADED, "full"));
                 continue;
             }
             busyUntilNanos.put(request.node(), endNanos);

@@ -137,7 +137,7 @@ class PagingTest {
         IntStream.range(0, 3)
                 .forEach(index -> extents.add(new Extent(tail, new Stripe(index, 3, collection.bytes().length))));
         arcs = IntStream.range(0, extents.size())
-                .mapToObj(index -> RouterFixture.ARC.createPiece(index + 1L, extents.get(index), 10, 2))
+                .mapToObj(index -> RouterFixture.ARC.createChildArc(index + 1L, extents.get(index), 10, 2))
                 .toList();
     }
 

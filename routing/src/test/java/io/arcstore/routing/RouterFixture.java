@@ -97,16 +97,16 @@ final class RouterFixture extends ManualScheduler {
         return PositionCodec.encode(Coordinate.parse(coordinate), RootDepths.DEFAULT);
     }
 
-    /** Returns the two pieces of {@link #ARC} after a split before {@code coordinate} at log index {@code splitIndex}. */
+    /** Returns the two child arcs of {@link #ARC} after a split before {@code coordinate} at log index {@code splitIndex}. */
     static List<Arc> splitArc(String coordinate, long splitIndex) {
         Position boundary = encodePosition(coordinate);
         return List.of(
-                ARC.createPiece(1, new Extent(new Interval(Position.MIN, boundary), null), splitIndex, 2),
-                ARC.createPiece(2, new Extent(new Interval(boundary, Position.MAX), null), splitIndex, 2));
+                ARC.createChildArc(1, new Extent(new Interval(Position.MIN, boundary), null), splitIndex, 2),
+                ARC.createChildArc(2, new Extent(new Interval(boundary, Position.MAX), null), splitIndex, 2));
     }
 
-    static Response.Refusal createStaleEpoch(List<Arc> routes) {
-        return new Response.Refusal(ErrorCode.STALE_EPOCH, "stale", false, 1, 0, "n1", routes);
+    static Response.ErrorResponse createStaleEpoch(List<Arc> routes) {
+        return new Response.ErrorResponse(ErrorCode.STALE_EPOCH, "stale", false, 1, 0, "n1", routes);
     }
 
     Completion<Page> startRead(String coordinate, Subring... subrings) {

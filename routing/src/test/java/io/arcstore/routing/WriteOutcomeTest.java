@@ -25,7 +25,8 @@ class WriteOutcomeTest {
     void writeFollowsTheLeaderHintAndLaterWritesRememberIt() {
         Completion<Long> write = fixture.startWrite(PUT);
         fixture.sendResponse(
-                fixture.takeRequest("n1"), new Response.Refusal(ErrorCode.NOT_OWNER, "", false, 1, 0, "n3", List.of()));
+                fixture.takeRequest("n1"),
+                new Response.ErrorResponse(ErrorCode.NOT_OWNER, "", false, 1, 0, "n3", List.of()));
         Sent redirected = fixture.takeRequest("n3");
         fixture.sendResponse(redirected, new Response.WriteResult(1, 5, 41));
 
@@ -37,15 +38,15 @@ class WriteOutcomeTest {
     }
 
     @Test
-    void retryKeepsTheRequestIdAndTheFloorIndex() {
-        raiseFloorIndex(10);
+    void retryKeepsTheRequestIdAndTheLowWatermark() {
+        raiseLowWatermark(10);
         fixture.startWrite(PUT);
         Request.Write first = fixture.takeRequest("n1").asWrite();
-        raiseFloorIndex(20);
+        raiseLowWatermark(20);
         Request.Write retry = disconnectLeader().asWrite();
 
         assertThat(retry.id()).isEqualTo(first.id());
-        assertThat(retry.floorIndex()).isEqualTo(10);
+        assertThat(retry.lowWatermark()).isEqualTo(10);
         assertThat(retry.isRetry()).isTrue();
     }
 
@@ -53,7 +54,7 @@ class WriteOutcomeTest {
     @EnumSource(names = {"DRAINING", "OVERLOADED", "DISK_FULL", "UNAUTHENTICATED"})
     void refusalOfTheOnlyAttemptIsReported(ErrorCode code) {
         Completion<Long> write = fixture.startWrite(PUT);
-        fixture.sendResponse(fixture.takeRequest("n1"), Response.Refusal.of(code, ""));
+        fixture.sendResponse(fixture.takeRequest("n1"), Response.ErrorResponse.of(code, ""));
         assertThat(write.getErrorCode()).isEqualTo(code);
     }
 
@@ -62,7 +63,7 @@ class WriteOutcomeTest {
     void refusalAfterALostAttemptIsNeverReportedAsARefusal(ErrorCode code) {
         Completion<Long> write = fixture.startWrite(PUT);
         fixture.takeRequest("n1");
-        fixture.sendResponse(disconnectLeader(), Response.Refusal.of(code, ""));
+        fixture.sendResponse(disconnectLeader(), Response.ErrorResponse.of(code, ""));
         fixture.advanceMillis(RouterFixture.TIMEOUT_MILLIS + 2);
         assertThat(write.getErrorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     }
@@ -72,7 +73,8 @@ class WriteOutcomeTest {
         Completion<Long> write = fixture.startWrite(PUT.ifAbsent());
         fixture.takeRequest("n1");
         fixture.sendResponse(
-                disconnectLeader(), new Response.Refusal(ErrorCode.CONDITION_FAILED, "", true, 1, 0, null, List.of()));
+                disconnectLeader(),
+                new Response.ErrorResponse(ErrorCode.CONDITION_FAILED, "", true, 1, 0, null, List.of()));
         assertThat(write.getErrorCode()).isEqualTo(ErrorCode.CONDITION_FAILED);
     }
 
@@ -92,32 +94,33 @@ class WriteOutcomeTest {
     }
 
     @Test
-    void staleFloorOfAFirstAttemptIsRaised() {
+    void staleLowWatermarkOfAFirstAttemptIsRaised() {
         fixture.startWrite(PUT);
         fixture.sendResponse(
                 fixture.takeRequest("n1"),
-                new Response.Refusal(ErrorCode.STALE_FLOOR, "", false, 1, 900, null, List.of()));
-        assertThat(fixture.takeRequest("n1").asWrite().floorIndex()).isEqualTo(900);
+                new Response.ErrorResponse(ErrorCode.STALE_FLOOR, "", false, 1, 900, null, List.of()));
+        assertThat(fixture.takeRequest("n1").asWrite().lowWatermark()).isEqualTo(900);
     }
 
     @Test
-    void staleFloorOfARetryAwaitsThePendingFirstAttempt() {
-        Response staleFloor = new Response.Refusal(ErrorCode.STALE_FLOOR, "", false, 1, 900, null, List.of());
+    void staleLowWatermarkOfARetryAwaitsThePendingFirstAttempt() {
+        Response staleLowWatermark =
+                new Response.ErrorResponse(ErrorCode.STALE_FLOOR, "", false, 1, 900, null, List.of());
         fixture.startWrite(PUT);
         Sent first = fixture.takeRequest("n1");
         fixture.advanceMillis(110);
-        fixture.sendResponse(fixture.takeRequest("n2"), staleFloor);
-        fixture.sendResponse(first, Response.Refusal.of(ErrorCode.NOT_OWNER, ""));
+        fixture.sendResponse(fixture.takeRequest("n2"), staleLowWatermark);
+        fixture.sendResponse(first, Response.ErrorResponse.of(ErrorCode.NOT_OWNER, ""));
         fixture.advanceMillis(10);
 
         Request.Write next = fixture.takeRequest("n2").asWrite();
-        assertThat(next.floorIndex()).isEqualTo(900);
+        assertThat(next.lowWatermark()).isEqualTo(900);
         assertThat(next.isRetry()).isFalse();
     }
 
     @Test
-    void floorIndexFallsToTheSplitIndexInAnotherArc() {
-        raiseFloorIndex(50);
+    void lowWatermarkFallsToTheSplitIndexInAnotherArc() {
+        raiseLowWatermark(50);
         fixture.startWrite(PUT);
         fixture.sendResponse(
                 fixture.takeRequest("n1"),
@@ -125,7 +128,7 @@ class WriteOutcomeTest {
         Request.Write retry = fixture.takeRequest("n1").asWrite();
 
         assertThat(retry.arcId()).isEqualTo(2);
-        assertThat(retry.floorIndex()).isEqualTo(30);
+        assertThat(retry.lowWatermark()).isEqualTo(30);
     }
 
     @Test
@@ -137,7 +140,7 @@ class WriteOutcomeTest {
         assertThat(retry.asWrite().isCrossArc()).isFalse();
         assertThat(retry.asWrite().arcId()).isEqualTo(2);
 
-        fixture.sendResponse(retry, new Response.Refusal(ErrorCode.SPANS_ARCS, "", false, 1, 0, "n2", List.of()));
+        fixture.sendResponse(retry, new Response.ErrorResponse(ErrorCode.SPANS_ARCS, "", false, 1, 0, "n2", List.of()));
         Request.Write crossArc = fixture.takeRequest("n2").asWrite();
         assertThat(crossArc.isCrossArc()).isTrue();
         assertThat(crossArc.isRetry()).isFalse();
@@ -169,7 +172,7 @@ class WriteOutcomeTest {
         assertThat(fixture.sent).isEmpty();
     }
 
-    private void raiseFloorIndex(long appliedIndex) {
+    private void raiseLowWatermark(long appliedIndex) {
         fixture.startWrite(PUT);
         fixture.sendResponse(fixture.takeRequest("n1"), new Response.WriteResult(1, appliedIndex, 2));
     }

@@ -98,7 +98,8 @@ final class HistoryProber implements AutoCloseable {
     }
 
     private static boolean isAnswer(Response response) {
-        return !(response instanceof Response.Refusal refusal) || refusal.code() == ErrorCode.NOT_OWNER;
+        return !(response instanceof Response.ErrorResponse errorResponse)
+                || errorResponse.code() == ErrorCode.NOT_OWNER;
     }
 
     private static boolean continuesHistory(Response response, Topology rival) {

@@ -144,7 +144,7 @@ final class NodeServer implements AutoCloseable {
             responder.accept(
                     configuration.credentials().answerRequest(query, getNode().getTopology()));
         } else if (isCreationOverQuarantine(request)) {
-            responder.accept(Response.Refusal.of(
+            responder.accept(Response.ErrorResponse.of(
                     ErrorCode.INVALID_REQUEST,
                     "node " + configuration.member().id() + " has the data of an earlier cluster in "
                             + quarantines

@@ -53,7 +53,7 @@ final class BatchTranslator {
     private final EmptyIntervalTracker emptyIntervalTracker;
     private final WriteBatch target;
     private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
-    private final Map<Integer, IntervalSet> rangeDeletionsByLane = new HashMap<>();
+    private final Map<Integer, IntervalSet> rangeDeletionsByKeyPrefix = new HashMap<>();
     private final List<UncountedChange> uncountedChanges = new ArrayList<>();
     private long expandedBytes;
 
@@ -91,12 +91,13 @@ final class BatchTranslator {
     void translateBatch(List<StoreOperation> batch) throws RocksDBException {
         for (StoreOperation operation : batch) {
             switch (operation) {
-                case PutDocument(long arcId, int lane, StoredDocument document) ->
-                    changeDocument(arcId, lane, new Change(document.position(), document));
-                case DeleteDocument(long arcId, int lane, Position position) ->
-                    changeDocument(arcId, lane, new Change(position, null));
+                case PutDocument(long arcId, int keyPrefix, StoredDocument document) ->
+                    changeDocument(arcId, keyPrefix, new Change(document.position(), document));
+                case DeleteDocument(long arcId, int keyPrefix, Position position) ->
+                    changeDocument(arcId, keyPrefix, new Change(position, null));
                 case DeleteInterval deletion -> deleteInterval(deletion);
-                case MarkDamaged(int lane, Interval interval) -> damage.markRange(new KeyRange(lane, interval));
+                case MarkDamaged(int keyPrefix, Interval interval) ->
+                    damage.markRange(new KeyRange(keyPrefix, interval));
                 case PutMetadata(byte[] key, byte[] value) ->
                     target.put(database.metadata(), encodeMetadataKey(key), value);
                 case DeleteMetadata(byte[] key) -> target.delete(database.metadata(), encodeMetadataKey(key));
@@ -110,12 +111,12 @@ final class BatchTranslator {
         countChanges();
         for (Map.Entry<byte[], Change> entry : changes.entrySet()) {
             StoredDocument document = entry.getValue().document();
-            int lane = RecordCodec.decodeLane(entry.getKey());
+            int keyPrefix = RecordCodec.decodeKeyPrefix(entry.getKey());
             if (document == null) {
-                emptyIntervalTracker.recordDeletion(lane, entry.getValue().position());
+                emptyIntervalTracker.recordDeletion(keyPrefix, entry.getValue().position());
                 target.delete(entry.getKey());
             } else {
-                emptyIntervalTracker.recordPut(lane, document.position());
+                emptyIntervalTracker.recordPut(keyPrefix, document.position());
                 target.put(entry.getKey(), RecordCodec.encodeDocument(document));
             }
         }
@@ -123,10 +124,10 @@ final class BatchTranslator {
         damage.writeChanges(readOptions, target);
     }
 
-    private void changeDocument(long arcId, int lane, Change change) {
-        byte[] key = RecordCodec.encodeKey(lane, change.position());
+    private void changeDocument(long arcId, int keyPrefix, Change change) {
+        byte[] key = RecordCodec.encodeKey(keyPrefix, change.position());
         if (damage.isActive()) {
-            damage.recordWrite(new KeyRange(lane, Interval.ofDocument(change.position())));
+            damage.recordWrite(new KeyRange(keyPrefix, Interval.ofDocument(change.position())));
         }
         Change previous = changes.put(key, change);
         int cachedByteCount = sizeReader.getCache().replaceSize(key, change.getByteCount());
@@ -134,11 +135,11 @@ final class BatchTranslator {
             return;
         }
         if (previous != null) {
-            recordUsage(arcId, lane, change, previous.getByteCount());
-        } else if (isRangeDeleted(lane, change.position())) {
-            recordUsage(arcId, lane, change, ABSENT);
+            recordUsage(arcId, keyPrefix, change, previous.getByteCount());
+        } else if (isRangeDeleted(keyPrefix, change.position())) {
+            recordUsage(arcId, keyPrefix, change, ABSENT);
         } else if (cachedByteCount != SizeCache.UNKNOWN) {
-            recordUsage(arcId, lane, change, cachedByteCount);
+            recordUsage(arcId, keyPrefix, change, cachedByteCount);
         } else {
             uncountedChanges.add(new UncountedChange(arcId, key, change));
         }
@@ -154,7 +155,7 @@ final class BatchTranslator {
             Change change = uncounted.change();
             int oldByteCount =
                     valueLengths[index] < 0 ? ABSENT : RecordCodec.getByteCount(change.position(), valueLengths[index]);
-            recordUsage(uncounted.arcId(), RecordCodec.decodeLane(uncounted.key()), change, oldByteCount);
+            recordUsage(uncounted.arcId(), RecordCodec.decodeKeyPrefix(uncounted.key()), change, oldByteCount);
             if (valueLengths[index] == SizeReader.UNREADABLE) {
                 usage.invalidateCounter(uncounted.arcId());
             }
@@ -162,28 +163,28 @@ final class BatchTranslator {
         uncountedChanges.clear();
     }
 
-    private void recordUsage(long arcId, int lane, Change change, int oldByteCount) {
+    private void recordUsage(long arcId, int keyPrefix, Change change, int oldByteCount) {
         int newByteCount = change.getByteCount();
         int addedDocumentCount = (newByteCount == ABSENT ? 0 : 1) - (oldByteCount == ABSENT ? 0 : 1);
         int addedByteCount = Math.max(newByteCount, 0) - Math.max(oldByteCount, 0);
-        usage.recordChange(arcId, lane, change.position(), new Usage(addedDocumentCount, addedByteCount));
+        usage.recordChange(arcId, keyPrefix, change.position(), new Usage(addedDocumentCount, addedByteCount));
         if (newByteCount == ABSENT) {
-            reclaimer.recordPointDeletion(lane, change.position(), Math.max(oldByteCount, 0));
+            reclaimer.recordPointDeletion(keyPrefix, change.position(), Math.max(oldByteCount, 0));
         }
     }
 
-    private boolean isRangeDeleted(int lane, Position position) {
-        IntervalSet deleted = rangeDeletionsByLane.get(lane);
+    private boolean isRangeDeleted(int keyPrefix, Position position) {
+        IntervalSet deleted = rangeDeletionsByKeyPrefix.get(keyPrefix);
         return deleted != null && deleted.findContaining(position) != null;
     }
 
     private void deleteInterval(DeleteInterval deletion) throws RocksDBException {
-        int lane = deletion.lane();
+        int keyPrefix = deletion.keyPrefix();
         Interval interval = deletion.interval();
         if (interval.isEmpty()) {
             return;
         }
-        KeyRange range = new KeyRange(lane, interval);
+        KeyRange range = new KeyRange(keyPrefix, interval);
         byte[] startKey = range.encodeStart();
         byte[] endKey = range.encodeEnd();
         Map<byte[], Change> enclosedChanges = changes.subMap(startKey, endKey);
@@ -195,22 +196,24 @@ final class BatchTranslator {
             enclosedChanges.clear();
             sizeReader.getCache().clear();
             target.deleteRange(startKey, endKey);
-            rangeDeletionsByLane.computeIfAbsent(lane, _ -> new IntervalSet()).add(interval);
+            rangeDeletionsByKeyPrefix
+                    .computeIfAbsent(keyPrefix, _ -> new IntervalSet())
+                    .add(interval);
             countChanges();
-            usage.recordRangeDeletion(deletion.arcId(), lane, interval);
+            usage.recordRangeDeletion(deletion.arcId(), keyPrefix, interval);
             reclaimer.recordRangeDeletion(range, !usage.isTracked(deletion.arcId()));
             emptyIntervalTracker.recordRangeDeletion(range);
             return;
         }
-        byteCounts.keySet().removeIf(position -> isRangeDeleted(lane, position));
+        byteCounts.keySet().removeIf(position -> isRangeDeleted(keyPrefix, position));
         enclosedChanges.values().forEach(change -> byteCounts.put(change.position(), change.getByteCount()));
         byteCounts.forEach((position, byteCount) -> {
             Change change = new Change(position, null);
-            byte[] key = RecordCodec.encodeKey(lane, position);
+            byte[] key = RecordCodec.encodeKey(keyPrefix, position);
             changes.put(key, change);
             expandedBytes += 2L * key.length + POINT_DELETE_OVERHEAD_BYTES;
             var _ = sizeReader.getCache().replaceSize(key, ABSENT);
-            recordUsage(deletion.arcId(), lane, change, byteCount);
+            recordUsage(deletion.arcId(), keyPrefix, change, byteCount);
         });
     }
 

@@ -9,12 +9,12 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /**
- * The damaged intervals in one state of the database. Each is a metadata record, a mark, whose key has its lane and its
+ * The damaged intervals in one state of the database. Each is a metadata record, a mark, whose key has its key prefix and its
  * end and whose value is its start. Marks neither overlap nor touch.
  */
 record DamageMarks(RocksDatabase database, ReadOptions readOptions) {
-    static byte[] encodeKey(int lane, Position end) {
-        return RecordCodec.encodeKey(RecordCodec.DAMAGE_PREFIX, RecordCodec.encodeKey(lane, end));
+    static byte[] encodeKey(int keyPrefix, Position end) {
+        return RecordCodec.encodeKey(RecordCodec.DAMAGE_PREFIX, RecordCodec.encodeKey(keyPrefix, end));
     }
 
     /** Returns the mark at an iterator of the metadata, or null if it is not at one. */
@@ -25,7 +25,7 @@ record DamageMarks(RocksDatabase database, ReadOptions readOptions) {
         }
         byte[] endKey = RecordCodec.decodeKeySuffix(iterator.key());
         return new KeyRange(
-                RecordCodec.decodeLane(endKey),
+                RecordCodec.decodeKeyPrefix(endKey),
                 new Interval(new Position(iterator.value()), new Position(RecordCodec.decodeKeySuffix(endKey))));
     }
 
@@ -35,11 +35,11 @@ record DamageMarks(RocksDatabase database, ReadOptions readOptions) {
         Interval interval = range.interval();
         return database.readMetadata(readOptions, iterator -> {
                     iterator.seek(encodeKey(
-                            range.lane(),
+                            range.keyPrefix(),
                             isDescending ? interval.end() : interval.start().getSuccessor()));
                     Interval part = intersectMark(decodeMark(iterator), range);
                     if (part == null && isDescending) {
-                        iterator.seekForPrev(encodeKey(range.lane(), interval.end()));
+                        iterator.seekForPrev(encodeKey(range.keyPrefix(), interval.end()));
                         part = intersectMark(decodeMark(iterator), range);
                     }
                     return Optional.ofNullable(part);
@@ -48,7 +48,9 @@ record DamageMarks(RocksDatabase database, ReadOptions readOptions) {
     }
 
     private static @Nullable Interval intersectMark(@Nullable KeyRange mark, KeyRange range) {
-        return mark != null && mark.lane() == range.lane() && mark.interval().overlaps(range.interval())
+        return mark != null
+                        && mark.keyPrefix() == range.keyPrefix()
+                        && mark.interval().overlaps(range.interval())
                 ? mark.interval().intersect(range.interval())
                 : null;
     }

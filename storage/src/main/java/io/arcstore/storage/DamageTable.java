@@ -125,12 +125,12 @@ final class DamageTable {
     private static List<KeyRange> readTouchingMarks(RocksIterator iterator, KeyRange range) throws RocksDBException {
         Position end = range.interval().end();
         List<KeyRange> marks = new ArrayList<>();
-        iterator.seek(DamageMarks.encodeKey(range.lane(), range.interval().start()));
+        iterator.seek(DamageMarks.encodeKey(range.keyPrefix(), range.interval().start()));
         KeyRange mark;
         while ((mark = DamageMarks.decodeMark(iterator)) != null && mark.touches(range)) {
             marks.add(mark);
             if (marks.size() == MAX_POINT_DELETES && mark.interval().end().isBefore(end)) {
-                iterator.seekForPrev(DamageMarks.encodeKey(range.lane(), end));
+                iterator.seekForPrev(DamageMarks.encodeKey(range.keyPrefix(), end));
             } else {
                 iterator.next();
             }
@@ -152,6 +152,6 @@ final class DamageTable {
     }
 
     private static byte[] encodeKey(KeyRange mark) {
-        return DamageMarks.encodeKey(mark.lane(), mark.interval().end());
+        return DamageMarks.encodeKey(mark.keyPrefix(), mark.interval().end());
     }
 }

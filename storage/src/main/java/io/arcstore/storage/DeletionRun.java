@@ -17,7 +17,7 @@ record DeletionRun(Position first, Position last, long deletionCount, long byteC
                 byteCount + other.byteCount);
     }
 
-    KeyRange toRange(int lane) {
-        return new KeyRange(lane, new Interval(first, last.getSuccessor()));
+    KeyRange toRange(int keyPrefix) {
+        return new KeyRange(keyPrefix, new Interval(first, last.getSuccessor()));
     }
 }

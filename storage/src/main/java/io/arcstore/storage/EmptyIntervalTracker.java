@@ -33,8 +33,8 @@ final class EmptyIntervalTracker {
     private final Set<RootKey> rootsToProbe = new HashSet<>();
     private @Nullable Map<RootKey, List<Interval>> immutableCopy;
 
-    void recordPut(int lane, Position position) {
-        RootKey root = new RootKey(lane, position.getRootHash());
+    void recordPut(int keyPrefix, Position position) {
+        RootKey root = new RootKey(keyPrefix, position.getRootHash());
         List<Interval> intervals = emptyIntervals.get(root);
         if (intervals != null && intervals.stream().anyMatch(interval -> interval.contains(position))) {
             emptyIntervals.remove(root);
@@ -49,8 +49,8 @@ final class EmptyIntervalTracker {
         immutableCopy = null;
     }
 
-    void recordDeletion(int lane, Position position) {
-        RootKey root = new RootKey(lane, position.getRootHash());
+    void recordDeletion(int keyPrefix, Position position) {
+        RootKey root = new RootKey(keyPrefix, position.getRootHash());
         DeletionRun run = runs.merge(root, new DeletionRun(position, 0), DeletionRun::merge);
         runs.putLast(root, run);
         if (run.deletionCount() % DELETIONS_PER_PROBE == 0) {
@@ -62,7 +62,7 @@ final class EmptyIntervalTracker {
     void recordRangeDeletion(KeyRange range) {
         long rootHash = range.interval().start().getRootHash();
         if (rootHash == range.interval().end().getRootHash()) {
-            emptyIntervals.putLast(new RootKey(range.lane(), rootHash), List.of(range.interval()));
+            emptyIntervals.putLast(new RootKey(range.keyPrefix(), rootHash), List.of(range.interval()));
             immutableCopy = null;
         }
     }
@@ -81,7 +81,7 @@ final class EmptyIntervalTracker {
             DeletionRun run = runs.get(root);
             if (run != null) {
                 runs.putLast(root, run);
-                emptyIntervals.putLast(root, findEmptyEnds(view, run.toRange(root.lane())));
+                emptyIntervals.putLast(root, findEmptyEnds(view, run.toRange(root.keyPrefix())));
                 immutableCopy = null;
             }
         }
@@ -95,10 +95,10 @@ final class EmptyIntervalTracker {
         Position first;
         Position last;
         try {
-            first = view.openCursor(range.lane(), interval, false).advance();
+            first = view.openCursor(range.keyPrefix(), interval, false).advance();
             last = first == null
                     ? null
-                    : view.openCursor(range.lane(), interval, true).advance();
+                    : view.openCursor(range.keyPrefix(), interval, true).advance();
         } catch (DamagedDataException _) {
             return List.of();
         }

@@ -2,24 +2,24 @@ package io.arcstore.storage;
 
 import io.arcstore.model.Interval;
 
-/** The document keys of an interval in one lane. */
-record KeyRange(int lane, Interval interval) {
+/** The document keys of an interval in one key prefix. */
+record KeyRange(int keyPrefix, Interval interval) {
     byte[] encodeStart() {
-        return RecordCodec.encodeKey(lane, interval.start());
+        return RecordCodec.encodeKey(keyPrefix, interval.start());
     }
 
     byte[] encodeEnd() {
-        return RecordCodec.encodeKey(lane, interval.end());
+        return RecordCodec.encodeKey(keyPrefix, interval.end());
     }
 
     /** Returns whether the ranges overlap or are adjacent. */
     boolean touches(KeyRange other) {
-        return lane == other.lane
+        return keyPrefix == other.keyPrefix
                 && !interval.end().isBefore(other.interval.start())
                 && !other.interval.end().isBefore(interval.start());
     }
 
     boolean encloses(KeyRange other) {
-        return lane == other.lane && interval.encloses(other.interval);
+        return keyPrefix == other.keyPrefix && interval.encloses(other.interval);
     }
 }

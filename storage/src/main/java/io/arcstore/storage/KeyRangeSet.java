@@ -5,33 +5,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A set of document keys: one {@link IntervalSet} per lane. */
+/** A set of document keys: one {@link IntervalSet} per key prefix. */
 final class KeyRangeSet {
-    private final Map<Integer, IntervalSet> intervalsByLane = new TreeMap<>();
+    private final Map<Integer, IntervalSet> intervalsByKeyPrefix = new TreeMap<>();
 
     /** Returns the ranges in ascending order. They neither overlap nor touch. */
     List<KeyRange> getRanges() {
-        return intervalsByLane.entrySet().stream()
+        return intervalsByKeyPrefix.entrySet().stream()
                 .flatMap(entry ->
                         entry.getValue().toList().stream().map(interval -> new KeyRange(entry.getKey(), interval)))
                 .toList();
     }
 
     boolean isEmpty() {
-        return intervalsByLane.isEmpty();
+        return intervalsByKeyPrefix.isEmpty();
     }
 
     void clear() {
-        intervalsByLane.clear();
+        intervalsByKeyPrefix.clear();
     }
 
     /** {@code range} must not be empty. */
     void addRange(KeyRange range) {
-        intervalsByLane.computeIfAbsent(range.lane(), _ -> new IntervalSet()).add(range.interval());
+        intervalsByKeyPrefix
+                .computeIfAbsent(range.keyPrefix(), _ -> new IntervalSet())
+                .add(range.interval());
     }
 
     void removeRange(KeyRange range) {
-        intervalsByLane.computeIfPresent(range.lane(), (_, intervals) -> {
+        intervalsByKeyPrefix.computeIfPresent(range.keyPrefix(), (_, intervals) -> {
             intervals.remove(range.interval());
             return intervals.isEmpty() ? null : intervals;
         });
@@ -39,11 +41,11 @@ final class KeyRangeSet {
 
     /** Returns the parts of {@code range} that are in this set, in ascending order. */
     List<KeyRange> intersectRange(KeyRange range) {
-        IntervalSet intervals = intervalsByLane.get(range.lane());
+        IntervalSet intervals = intervalsByKeyPrefix.get(range.keyPrefix());
         return intervals == null
                 ? List.of()
                 : intervals.intersect(range.interval()).stream()
-                        .map(part -> new KeyRange(range.lane(), part))
+                        .map(part -> new KeyRange(range.keyPrefix(), part))
                         .toList();
     }
 }

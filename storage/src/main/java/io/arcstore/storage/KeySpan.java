@@ -7,11 +7,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The RocksDB keys from {@code start} to before {@code end}. The bounds are any non-empty byte strings, in any lanes. */
+/** The RocksDB keys from {@code start} to before {@code end}. The bounds are any non-empty byte strings, in any key prefixes. */
 @SuppressWarnings("ArrayRecordComponent")
 record KeySpan(byte[] start, byte[] end) {
     /** The arc of the controller lies above {@link Position#MAX}. */
-    private static final Position LANE_END = Position.MAX.getSubtreeEnd();
+    private static final Position KEY_PREFIX_END = Position.MAX.getSubtreeEnd();
 
     static boolean isBefore(byte[] firstKey, byte[] secondKey) {
         return Arrays.compareUnsigned(firstKey, secondKey) < 0;
@@ -25,17 +25,18 @@ record KeySpan(byte[] start, byte[] end) {
     List<KeyRange> toRanges() {
         return IntStream.rangeClosed(
                         Byte.toUnsignedInt(start[0]), Math.min(Byte.toUnsignedInt(end[0]), Stripe.MAX_COUNT))
-                .mapToObj(lane -> new KeyRange(lane, new Interval(toBoundary(lane, start), toBoundary(lane, end))))
+                .mapToObj(keyPrefix ->
+                        new KeyRange(keyPrefix, new Interval(toBoundary(keyPrefix, start), toBoundary(keyPrefix, end))))
                 .filter(range -> !range.interval().isEmpty())
                 .toList();
     }
 
-    /** Returns the first position of {@code lane} whose key is not below {@code key}. */
-    private static Position toBoundary(int lane, byte[] key) {
-        if (Byte.toUnsignedInt(key[0]) != lane) {
-            return Byte.toUnsignedInt(key[0]) < lane ? Position.MIN : LANE_END;
+    /** Returns the first position of {@code keyPrefix} whose key is not below {@code key}. */
+    private static Position toBoundary(int keyPrefix, byte[] key) {
+        if (Byte.toUnsignedInt(key[0]) != keyPrefix) {
+            return Byte.toUnsignedInt(key[0]) < keyPrefix ? Position.MIN : KEY_PREFIX_END;
         }
         byte[] padded = Arrays.copyOfRange(key, 1, Math.max(key.length, RecordCodec.ROOT_PREFIX_BYTES));
-        return Position.min(new Position(padded), LANE_END);
+        return Position.min(new Position(padded), KEY_PREFIX_END);
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class MarkCheckingCursor implements DocumentCursor {
     private final DocumentCursor delegate;
     private final DamageMarks marks;
-    private final int lane;
+    private final int keyPrefix;
     private final boolean isDescending;
     private Interval remaining;
     private @Nullable Interval nextMark;
@@ -20,7 +20,7 @@ final class MarkCheckingCursor implements DocumentCursor {
         this.delegate = delegate;
         this.marks = marks;
         this.isDescending = isDescending;
-        lane = range.lane();
+        keyPrefix = range.keyPrefix();
         remaining = range.interval();
         nextMark = marks.findMarkedPart(range, isDescending);
     }
@@ -29,7 +29,7 @@ final class MarkCheckingCursor implements DocumentCursor {
     public @Nullable Position advance() {
         Position position = delegate.advance();
         if (nextMark != null && (position == null || hasReached(position, nextMark))) {
-            throw new DamagedDataException("the scan has reached a damaged interval in lane " + lane);
+            throw new DamagedDataException("the scan has reached a damaged interval in key prefix " + keyPrefix);
         }
         return position;
     }
@@ -45,7 +45,7 @@ final class MarkCheckingCursor implements DocumentCursor {
         remaining = remaining.intersect(
                 isDescending ? new Interval(remaining.start(), boundary) : new Interval(boundary, remaining.end()));
         if (nextMark != null && !nextMark.overlaps(remaining)) {
-            nextMark = marks.findMarkedPart(new KeyRange(lane, remaining), isDescending);
+            nextMark = marks.findMarkedPart(new KeyRange(keyPrefix, remaining), isDescending);
         }
     }
 

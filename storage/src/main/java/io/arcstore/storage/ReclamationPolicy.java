@@ -41,22 +41,22 @@ final class ReclamationPolicy {
     private final Map<RootKey, DeletionRun> dueRuns = new HashMap<>();
 
     private final Map<Long, Long> peakBytesByArcId = new HashMap<>();
-    private final Map<Integer, Long> removedBytesByLane = new HashMap<>();
+    private final Map<Integer, Long> removedBytesByKeyPrefix = new HashMap<>();
     private final List<KeyRange> dueRanges = new ArrayList<>();
 
     ReclamationPolicy(ToLongFunction<KeyRange> sizeEstimator) {
         this.sizeEstimator = sizeEstimator;
     }
 
-    void recordPointDeletion(int lane, Position position, int byteCount) {
-        RootKey root = new RootKey(lane, position.getRootHash());
+    void recordPointDeletion(int keyPrefix, Position position, int byteCount) {
+        RootKey root = new RootKey(keyPrefix, position.getRootHash());
         DeletionRun deletion = new DeletionRun(position, byteCount);
         if (dueRuns.computeIfPresent(root, (_, run) -> run.merge(deletion)) != null) {
             return;
         }
         DeletionRun previous = trackedRuns.remove(root);
         DeletionRun run = previous == null ? deletion : previous.merge(deletion);
-        if (run.deletionCount() % MIN_RUN_DELETIONS == 0 && isDense(lane, run)) {
+        if (run.deletionCount() % MIN_RUN_DELETIONS == 0 && isDense(keyPrefix, run)) {
             dueRuns.put(root, run);
             return;
         }
@@ -79,18 +79,18 @@ final class ReclamationPolicy {
         peakBytesByArcId.remove(arcId);
     }
 
-    /** Compacting a small arc rewrites its neighbours too, so small arcs wait until they are a quarter of their lane. */
+    /** Compacting a small arc rewrites its neighbours too, so small arcs wait until they are a quarter of their key prefix. */
     void recordRemovedArc(KeyRange range) {
         long byteCount = sizeEstimator.applyAsLong(range);
         if (byteCount >= MIN_LARGE_ARC_BYTES) {
             addDueRange(range);
             return;
         }
-        KeyRange lane = new KeyRange(range.lane(), Interval.ALL);
-        long removedBytes = removedBytesByLane.merge(range.lane(), byteCount, Long::sum);
-        if (sizeEstimator.applyAsLong(lane) <= MAX_BYTES_PER_DELETED_BYTE * removedBytes + MIN_LARGE_ARC_BYTES) {
-            removedBytesByLane.remove(range.lane());
-            addDueRange(lane);
+        KeyRange keyPrefix = new KeyRange(range.keyPrefix(), Interval.ALL);
+        long removedBytes = removedBytesByKeyPrefix.merge(range.keyPrefix(), byteCount, Long::sum);
+        if (sizeEstimator.applyAsLong(keyPrefix) <= MAX_BYTES_PER_DELETED_BYTE * removedBytes + MIN_LARGE_ARC_BYTES) {
+            removedBytesByKeyPrefix.remove(range.keyPrefix());
+            addDueRange(keyPrefix);
         }
     }
 
@@ -106,15 +106,15 @@ final class ReclamationPolicy {
     }
 
     List<KeyRange> takeDueRanges() {
-        dueRuns.forEach((root, run) -> addDueRange(run.toRange(root.lane())));
+        dueRuns.forEach((root, run) -> addDueRange(run.toRange(root.keyPrefix())));
         dueRuns.clear();
         List<KeyRange> ranges = List.copyOf(dueRanges);
         dueRanges.clear();
         return ranges;
     }
 
-    private boolean isDense(int lane, DeletionRun run) {
-        return sizeEstimator.applyAsLong(run.toRange(lane))
+    private boolean isDense(int keyPrefix, DeletionRun run) {
+        return sizeEstimator.applyAsLong(run.toRange(keyPrefix))
                 <= MAX_BYTES_PER_DELETED_BYTE * run.byteCount() + NEGLIGIBLE_BYTES;
     }
 }

@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /** The keys and values in RocksDB, described in docs/formats.md. Each key is one prefix byte and a suffix. */
 final class RecordCodec {
-    /** The length of the lane and the root hash, which all documents of a root share. */
+    /** The length of the key prefix and the root hash, which all documents of a root share. */
     static final int ROOT_PREFIX_BYTES = 1 + Position.HASH_BYTES;
 
     static final int NODE_METADATA_PREFIX = 0;
@@ -25,8 +25,8 @@ final class RecordCodec {
         return key;
     }
 
-    static byte[] encodeKey(int lane, Position position) {
-        return encodeKey(lane, position.bytes());
+    static byte[] encodeKey(int keyPrefix, Position position) {
+        return encodeKey(keyPrefix, position.bytes());
     }
 
     /** Returns the smallest greater key. */
@@ -38,7 +38,7 @@ final class RecordCodec {
         return Arrays.equals(firstKey, 0, ROOT_PREFIX_BYTES, secondKey, 0, ROOT_PREFIX_BYTES);
     }
 
-    static int decodeLane(byte[] key) {
+    static int decodeKeyPrefix(byte[] key) {
         return key[0];
     }
 

@@ -22,7 +22,7 @@ final class RocksCursor implements DocumentCursor {
     /** Receives every key, and each value that fits, which saves two allocations per document. */
     private static final ThreadLocal<byte[]> BUFFER = ThreadLocal.withInitial(() -> new byte[16 << 10]);
 
-    private final int lane;
+    private final int keyPrefix;
     private final Interval interval;
     private final boolean isDescending;
     private final Slice lowerBound;
@@ -46,7 +46,7 @@ final class RocksCursor implements DocumentCursor {
             @Nullable Consumer<KeyRange> tombstoneListener) {
         this.database = database;
         this.tombstoneListener = tombstoneListener;
-        this.lane = range.lane();
+        this.keyPrefix = range.keyPrefix();
         this.interval = range.interval();
         this.isDescending = isDescending;
         boolean isInsideOneRoot =
@@ -128,7 +128,7 @@ final class RocksCursor implements DocumentCursor {
         Interval skipped = isDescending
                 ? new Interval(found == null ? interval.start() : found, origin)
                 : new Interval(origin, found == null ? interval.end() : found.getSuccessor());
-        tombstoneListener.accept(new KeyRange(lane, skipped.intersect(interval)));
+        tombstoneListener.accept(new KeyRange(keyPrefix, skipped.intersect(interval)));
         return found;
     }
 
@@ -139,10 +139,10 @@ final class RocksCursor implements DocumentCursor {
             return null;
         }
         if (!isDescending) {
-            iterator.seek(RecordCodec.encodeKey(lane, remaining.start()));
+            iterator.seek(RecordCodec.encodeKey(keyPrefix, remaining.start()));
             return readPosition();
         }
-        iterator.seekForPrev(RecordCodec.encodeKey(lane, remaining.end()));
+        iterator.seekForPrev(RecordCodec.encodeKey(keyPrefix, remaining.end()));
         Position found = readPosition();
         return remaining.end().equals(found) ? stepIterator() : found;
     }

@@ -136,8 +136,8 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     }
 
     @Override
-    public DocumentImport startImport(long arcId, int lane) {
-        return importer.startImport(arcId, lane);
+    public DocumentImport startImport(long arcId, int keyPrefix) {
+        return importer.startImport(arcId, keyPrefix);
     }
 
     @Override

@@ -71,9 +71,9 @@ final class RocksImporter implements AutoCloseable {
         }
     }
 
-    DocumentImport startImport(long arcId, int lane) {
+    DocumentImport startImport(long arcId, int keyPrefix) {
         TableImport started =
-                new TableImport(arcId, lane, directory.resolve("snapshot-" + ++lastFileNumber + FILE_SUFFIX));
+                new TableImport(arcId, keyPrefix, directory.resolve("snapshot-" + ++lastFileNumber + FILE_SUFFIX));
         openImports.add(started);
         return started;
     }
@@ -90,7 +90,7 @@ final class RocksImporter implements AutoCloseable {
     private final class TableImport implements DocumentImport {
         private final SstFileWriter fileWriter = new SstFileWriter(fileOptions, tableOptions);
         private final long arcId;
-        private final int lane;
+        private final int keyPrefix;
         private final Path file;
         private volatile boolean isOutOfSpace;
         private volatile Usage usage = Usage.ZERO;
@@ -99,9 +99,9 @@ final class RocksImporter implements AutoCloseable {
         /** An abort can overtake an append that is queued for another thread. */
         private boolean isAborted;
 
-        TableImport(long arcId, int lane, Path file) {
+        TableImport(long arcId, int keyPrefix, Path file) {
             this.arcId = arcId;
-            this.lane = lane;
+            this.keyPrefix = keyPrefix;
             this.file = file;
         }
 
@@ -155,7 +155,8 @@ final class RocksImporter implements AutoCloseable {
             }
             long byteCount = 0;
             for (StoredDocument document : documents) {
-                fileWriter.put(RecordCodec.encodeKey(lane, document.position()), RecordCodec.encodeDocument(document));
+                fileWriter.put(
+                        RecordCodec.encodeKey(keyPrefix, document.position()), RecordCodec.encodeDocument(document));
                 byteCount += document.getByteCount();
             }
             usage = usage.add(new Usage(documents.size(), byteCount));
@@ -180,7 +181,7 @@ final class RocksImporter implements AutoCloseable {
                 copyIntoMemtable();
             } catch (RocksDBException exception) {
                 RocksErrors.throwUnlessDamage(exception);
-                lostRanges = List.of(new KeyRange(lane, extent));
+                lostRanges = List.of(new KeyRange(keyPrefix, extent));
             }
             workers.submitTask(this::deleteFile);
             return lostRanges;

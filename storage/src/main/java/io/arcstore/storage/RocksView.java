@@ -29,12 +29,12 @@ final class RocksView implements StoreView, AutoCloseable {
     }
 
     @Override
-    public @Nullable StoredDocument findDocument(int lane, Position position) {
-        if (snapshot.hasMarks() && findDamagedInterval(lane, Interval.ofDocument(position)) != null) {
-            throw new DamagedDataException("the position is in a damaged interval of lane " + lane);
+    public @Nullable StoredDocument findDocument(int keyPrefix, Position position) {
+        if (snapshot.hasMarks() && findDamagedInterval(keyPrefix, Interval.ofDocument(position)) != null) {
+            throw new DamagedDataException("the position is in a damaged interval of key prefix " + keyPrefix);
         }
         try {
-            byte[] value = database.rocks().get(snapshot.getReadOptions(), RecordCodec.encodeKey(lane, position));
+            byte[] value = database.rocks().get(snapshot.getReadOptions(), RecordCodec.encodeKey(keyPrefix, position));
             return value == null ? null : RecordCodec.decodeDocument(position, value, value.length);
         } catch (RocksDBException exception) {
             throw database.reportFailure(exception);
@@ -42,27 +42,31 @@ final class RocksView implements StoreView, AutoCloseable {
     }
 
     @Override
-    public DocumentCursor openCursor(int lane, Interval interval, boolean isDescending) {
+    public DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending) {
         List<Interval> emptyIntervals =
-                emptyIntervalsByRoot.get(new RootKey(lane, interval.start().getRootHash()));
+                emptyIntervalsByRoot.get(new RootKey(keyPrefix, interval.start().getRootHash()));
         DocumentCursor cursor = emptyIntervals == null
-                ? openRocksCursor(lane, interval, isDescending)
+                ? openRocksCursor(keyPrefix, interval, isDescending)
                 : new ConcatenatedCursor(
-                        interval, emptyIntervals, isDescending, part -> openRocksCursor(lane, part, isDescending));
+                        interval, emptyIntervals, isDescending, part -> openRocksCursor(keyPrefix, part, isDescending));
         return snapshot.hasMarks()
-                ? new MarkCheckingCursor(cursor, getMarks(), new KeyRange(lane, interval), isDescending)
+                ? new MarkCheckingCursor(cursor, getMarks(), new KeyRange(keyPrefix, interval), isDescending)
                 : cursor;
     }
 
     @Override
-    public @Nullable Interval findDamagedInterval(int lane, Interval interval) {
-        return snapshot.hasMarks() ? getMarks().findMarkedPart(new KeyRange(lane, interval), false) : null;
+    public @Nullable Interval findDamagedInterval(int keyPrefix, Interval interval) {
+        return snapshot.hasMarks() ? getMarks().findMarkedPart(new KeyRange(keyPrefix, interval), false) : null;
     }
 
     /** Opens a cursor that ignores damage marks. */
-    RocksCursor openRocksCursor(int lane, Interval interval, boolean isDescending) {
+    RocksCursor openRocksCursor(int keyPrefix, Interval interval, boolean isDescending) {
         RocksCursor cursor = new RocksCursor(
-                database, snapshot.getReadOptions(), new KeyRange(lane, interval), isDescending, tombstoneListener);
+                database,
+                snapshot.getReadOptions(),
+                new KeyRange(keyPrefix, interval),
+                isDescending,
+                tombstoneListener);
         cursors.add(cursor);
         return cursor;
     }

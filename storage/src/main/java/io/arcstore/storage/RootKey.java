@@ -1,4 +1,4 @@
 package io.arcstore.storage;
 
-/** The key prefix that the documents of one root share in one lane. */
-record RootKey(int lane, long hash) {}
+/** The key prefix that the documents of one root share in one key prefix. */
+record RootKey(int keyPrefix, long hash) {}

@@ -64,8 +64,8 @@ final class SpaceReclaimer implements AutoCloseable {
         compactionOptions.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
     }
 
-    void recordPointDeletion(int lane, Position position, int byteCount) {
-        pendingUpdates.add(() -> policy.recordPointDeletion(lane, position, byteCount));
+    void recordPointDeletion(int keyPrefix, Position position, int byteCount) {
+        pendingUpdates.add(() -> policy.recordPointDeletion(keyPrefix, position, byteCount));
     }
 
     void recordRangeDeletion(KeyRange range, boolean isRemovedArc) {
@@ -77,7 +77,7 @@ final class SpaceReclaimer implements AutoCloseable {
         if (counter == null || !counter.isExact()) {
             pendingUpdates.add(() -> policy.resetArcSize(arcId));
         } else {
-            KeyRange range = new KeyRange(counter.lane(), counter.interval());
+            KeyRange range = new KeyRange(counter.keyPrefix(), counter.interval());
             pendingUpdates.add(
                     () -> policy.recordArcSize(arcId, range, counter.usage().byteCount()));
         }

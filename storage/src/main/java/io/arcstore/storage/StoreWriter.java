@@ -109,7 +109,7 @@ final class StoreWriter implements AutoCloseable {
     void removeTables(Set<String> names) throws IOException, RocksDBException {
         // The counters include the documents under marks, which change with the removal.
         BatchFiller invalidation = _ -> usage.invalidateCounters(
-                counter -> damage.overlapsUnreadableRange(new KeyRange(counter.lane(), counter.interval())));
+                counter -> damage.overlapsUnreadableRange(new KeyRange(counter.keyPrefix(), counter.interval())));
         writeLock.lock();
         try {
             writeInternalBatch(invalidation);

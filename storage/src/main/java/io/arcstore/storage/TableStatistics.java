@@ -15,7 +15,7 @@ import org.rocksdb.RocksDBException;
  * @param topLevelBytes level 0 and the level below it, which one compaction rewrites whole
  */
 record TableStatistics(long fileBytes, long rawBytes, long topLevelBytes) {
-    /** The lane, the sequence number and the version, which {@link Usage} does not count. */
+    /** The key prefix, the sequence number and the version, which {@link Usage} does not count. */
     private static final int OVERHEAD_BYTES_PER_DOCUMENT = 1 + 2 * Long.BYTES;
 
     /** Added to both sizes, so that a few documents do not decide the compression ratio. */

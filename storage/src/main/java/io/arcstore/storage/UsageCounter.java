@@ -11,19 +11,19 @@ import java.nio.ByteBuffer;
  * @param usage can be negative while it is an estimate
  * @param measurementId 0 if {@code usage} is exact; otherwise names the only measurement that may correct it
  */
-record UsageCounter(int lane, Interval interval, Usage usage, long measurementId) {
+record UsageCounter(int keyPrefix, Interval interval, Usage usage, long measurementId) {
     private static final int FIXED_BYTES = 2 + 2 * Long.BYTES + 2 * Integer.BYTES;
 
     boolean isExact() {
         return measurementId == 0;
     }
 
-    boolean covers(int documentLane, Position position) {
-        return lane == documentLane && interval.contains(position);
+    boolean covers(int documentKeyPrefix, Position position) {
+        return keyPrefix == documentKeyPrefix && interval.contains(position);
     }
 
     UsageCounter withUsage(Usage newUsage, long newMeasurementId) {
-        return new UsageCounter(lane, interval, newUsage, newMeasurementId);
+        return new UsageCounter(keyPrefix, interval, newUsage, newMeasurementId);
     }
 
     static byte[] encodeKey(long arcId) {
@@ -36,7 +36,7 @@ record UsageCounter(int lane, Interval interval, Usage usage, long measurementId
         byte[] start = interval.start().bytes();
         byte[] end = interval.end().bytes();
         ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES + start.length + end.length);
-        buffer.put((byte) lane)
+        buffer.put((byte) keyPrefix)
                 .putInt(start.length)
                 .put(start)
                 .putInt(end.length)

@@ -31,7 +31,7 @@ record UsageMeasurer(UsageTable usage, WorkerPool bulkReader, Executor writer) {
         long byteCount = 0;
         Position next;
         try (RocksView view = new RocksView(snapshot, null)) {
-            RocksCursor cursor = view.openRocksCursor(counter.lane(), remaining, false);
+            RocksCursor cursor = view.openRocksCursor(counter.keyPrefix(), remaining, false);
             while ((next = cursor.advance()) != null && documentCount < STEP_DOCUMENTS) {
                 documentCount++;
                 byteCount += cursor.getByteCount();

@@ -56,7 +56,8 @@ final class UsageTable {
     void trackArc(TrackUsage operation) {
         putCounter(
                 operation.arcId(),
-                new UsageCounter(operation.lane(), operation.interval(), operation.estimate(), ++lastMeasurementId));
+                new UsageCounter(
+                        operation.keyPrefix(), operation.interval(), operation.estimate(), ++lastMeasurementId));
     }
 
     void untrackArc(long arcId) {
@@ -64,9 +65,9 @@ final class UsageTable {
         changedArcIds.add(arcId);
     }
 
-    void recordChange(long arcId, int lane, Position position, Usage change) {
+    void recordChange(long arcId, int keyPrefix, Position position, Usage change) {
         UsageCounter counter = counters.get(arcId);
-        if (counter != null && counter.covers(lane, position)) {
+        if (counter != null && counter.covers(keyPrefix, position)) {
             putCounter(arcId, counter.withUsage(counter.usage().add(change), counter.measurementId()));
         }
     }
@@ -74,14 +75,14 @@ final class UsageTable {
     void recordImport(long arcId, Usage imported) {
         UsageCounter counter = counters.get(arcId);
         if (counter != null) {
-            recordChange(arcId, counter.lane(), counter.interval().start(), imported);
+            recordChange(arcId, counter.keyPrefix(), counter.interval().start(), imported);
         }
     }
 
     /** Records the deletion of an unknown number of documents. */
-    void recordRangeDeletion(long arcId, int lane, Interval interval) {
+    void recordRangeDeletion(long arcId, int keyPrefix, Interval interval) {
         UsageCounter counter = counters.get(arcId);
-        if (counter != null && counter.lane() == lane && interval.overlaps(counter.interval())) {
+        if (counter != null && counter.keyPrefix() == keyPrefix && interval.overlaps(counter.interval())) {
             putCounter(
                     arcId,
                     interval.encloses(counter.interval())

@@ -34,16 +34,16 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A store, and a model of what was written to it. The arc id of each lane is the lane. */
+/** A store, and a model of what was written to it. The arc id of each key prefix is the key prefix. */
 final class ModelledStore extends StoreContract<RocksDocumentStore> implements AutoCloseable {
-    static final int LANE_COUNT = 3;
+    static final int KEY_PREFIX_COUNT = 3;
 
-    private static final Interval WHOLE_LANE = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
+    private static final Interval WHOLE_KEY_PREFIX = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
 
     private final Path directory;
     private final TestEventLoop loop = new TestEventLoop();
     private final List<DamageModel> models =
-            Stream.generate(DamageModel::new).limit(LANE_COUNT).toList();
+            Stream.generate(DamageModel::new).limit(KEY_PREFIX_COUNT).toList();
     private final Map<String, String> expectedMetadata = new TreeMap<>();
     private RocksDocumentStore store;
     private DataDisk disk;
@@ -52,8 +52,9 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
     ModelledStore(Path directory) {
         this.directory = directory;
         restartStore();
-        for (int lane = 0; lane < LANE_COUNT; lane++) {
-            store.write(List.of(new StoreOperation.TrackUsage(lane, lane, Interval.ALL, Usage.ZERO)), () -> {});
+        for (int keyPrefix = 0; keyPrefix < KEY_PREFIX_COUNT; keyPrefix++) {
+            store.write(
+                    List.of(new StoreOperation.TrackUsage(keyPrefix, keyPrefix, Interval.ALL, Usage.ZERO)), () -> {});
         }
     }
 
@@ -92,15 +93,15 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
     }
 
     /** Returns a put of incompressible bytes with a new version. */
-    PutDocument createPut(int lane, Position position, int byteCount) {
+    PutDocument createPut(int keyPrefix, Position position, int byteCount) {
         byte[] json = new byte[byteCount];
         new Random(++lastVersion).nextBytes(json);
-        return new PutDocument(lane, lane, new StoredDocument(position, lastVersion, json));
+        return new PutDocument(keyPrefix, keyPrefix, new StoredDocument(position, lastVersion, json));
     }
 
     /** Writes {@code changes} and a metadata record. */
     void writeChanges(List<? extends DocumentChange> changes) {
-        changes.forEach(change -> models.get(change.lane()).applyOperation(change));
+        changes.forEach(change -> models.get(change.keyPrefix()).applyOperation(change));
         byte[] key = {(byte) ++lastVersion};
         String value = HexFormat.of().toHexDigits(lastVersion);
         expectedMetadata.put(HexFormat.of().formatHex(key), value);
@@ -110,16 +111,16 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
     }
 
     /** Replaces the documents from the first to the last of the ascending {@code puts}. */
-    void importDocuments(int lane, List<PutDocument> puts) {
+    void importDocuments(int keyPrefix, List<PutDocument> puts) {
         List<StoredDocument> documents =
                 puts.stream().map(PutDocument::document).toList();
         Position end = documents.getLast().position().getSuccessor();
-        writeChanges(List.of(
-                new DeleteInterval(lane, lane, new Interval(documents.getFirst().position(), end))));
-        DocumentImport documentImport = store.startImport(lane, lane);
+        writeChanges(List.of(new DeleteInterval(
+                keyPrefix, keyPrefix, new Interval(documents.getFirst().position(), end))));
+        DocumentImport documentImport = store.startImport(keyPrefix, keyPrefix);
         awaitCallback(callback -> documentImport.append(documents, true, callback));
         documentImport.commit();
-        puts.forEach(models.get(lane)::applyOperation);
+        puts.forEach(models.get(keyPrefix)::applyOperation);
         writeChanges(List.of());
     }
 
@@ -139,21 +140,21 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
                 .toList();
     }
 
-    long findVersion(int lane, Position position) {
-        return readView(view -> DamageModel.findVersion(view, lane, position));
+    long findVersion(int keyPrefix, Position position) {
+        return readView(view -> DamageModel.findVersion(view, keyPrefix, position));
     }
 
-    List<Long> scanVersions(int lane, Interval interval, boolean isDescending) {
-        return readView(view -> DamageModel.scanVersions(view, lane, interval, isDescending, null));
+    List<Long> scanVersions(int keyPrefix, Interval interval, boolean isDescending) {
+        return readView(view -> DamageModel.scanVersions(view, keyPrefix, interval, isDescending, null));
     }
 
     /** Asserts that a scan of {@code interval} and a lookup of its start are right, as far as they answer. */
-    void assertRightOrDamaged(int lane, Interval interval, boolean isDescending) {
-        DamageModel model = models.get(lane);
-        assertThat(findVersion(lane, interval.start()))
+    void assertRightOrDamaged(int keyPrefix, Interval interval, boolean isDescending) {
+        DamageModel model = models.get(keyPrefix);
+        assertThat(findVersion(keyPrefix, interval.start()))
                 .isIn(model.predictLookup(interval.start()), DamageModel.DAMAGED);
         List<Long> expected = model.predictScan(interval, isDescending);
-        List<Long> versions = scanVersions(lane, interval, isDescending);
+        List<Long> versions = scanVersions(keyPrefix, interval, isDescending);
         boolean isDamaged = versions.remove((Long) DamageModel.DAMAGED);
         assertThat(versions)
                 .isEqualTo(isDamaged ? expected.stream().limit(versions.size()).toList() : expected);
@@ -162,15 +163,15 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
     /** Asserts that everything outside the marks is readable and right, and returns the number of documents inside them. */
     int countLostDocuments() {
         int lostCount = 0;
-        for (int lane = 0; lane < LANE_COUNT; lane++) {
+        for (int keyPrefix = 0; keyPrefix < KEY_PREFIX_COUNT; keyPrefix++) {
             IntervalSet unmarked = IntervalSet.copyOf(List.of(Interval.ALL));
-            for (Interval mark : listMarks(lane)) {
+            for (Interval mark : listMarks(keyPrefix)) {
                 unmarked.remove(mark);
-                lostCount += getExpectedDocuments(lane, mark).size();
+                lostCount += getExpectedDocuments(keyPrefix, mark).size();
             }
             for (Interval interval : unmarked.toList()) {
-                assertThat(scanVersions(lane, interval, false))
-                        .isEqualTo(models.get(lane).predictScan(interval, false));
+                assertThat(scanVersions(keyPrefix, interval, false))
+                        .isEqualTo(models.get(keyPrefix).predictScan(interval, false));
             }
         }
         return lostCount;
@@ -178,12 +179,12 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
 
     /** Replaces each marked interval with the content of the model, as a peer would. */
     void repairMarks() {
-        for (int lane = 0; lane < LANE_COUNT; lane++) {
+        for (int keyPrefix = 0; keyPrefix < KEY_PREFIX_COUNT; keyPrefix++) {
             List<DocumentChange> changes = new ArrayList<>();
-            for (Interval mark : listMarks(lane)) {
-                changes.add(new DeleteInterval(lane, lane, mark));
-                for (StoredDocument document : getExpectedDocuments(lane, mark)) {
-                    changes.add(new PutDocument(lane, lane, document));
+            for (Interval mark : listMarks(keyPrefix)) {
+                changes.add(new DeleteInterval(keyPrefix, keyPrefix, mark));
+                for (StoredDocument document : getExpectedDocuments(keyPrefix, mark)) {
+                    changes.add(new PutDocument(keyPrefix, keyPrefix, document));
                 }
             }
             writeChanges(changes);
@@ -194,10 +195,10 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
     void assertComplete() {
         assertThat(store.hasDamage()).isFalse();
         assertThat(countLostDocuments()).isZero();
-        runUntil(() -> IntStream.range(0, LANE_COUNT).allMatch(store::isUsageExact));
-        for (int lane = 0; lane < LANE_COUNT; lane++) {
-            Collection<StoredDocument> documents = getExpectedDocuments(lane, Interval.ALL);
-            assertThat(store.getUsage(lane))
+        runUntil(() -> IntStream.range(0, KEY_PREFIX_COUNT).allMatch(store::isUsageExact));
+        for (int keyPrefix = 0; keyPrefix < KEY_PREFIX_COUNT; keyPrefix++) {
+            Collection<StoredDocument> documents = getExpectedDocuments(keyPrefix, Interval.ALL);
+            assertThat(store.getUsage(keyPrefix))
                     .isEqualTo(new Usage(
                             documents.size(),
                             documents.stream()
@@ -210,12 +211,12 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
         assertThat(metadata).containsExactlyInAnyOrderEntriesOf(expectedMetadata);
     }
 
-    private List<Interval> listMarks(int lane) {
-        return readView(view -> DamageModel.listMarks(view, lane, WHOLE_LANE));
+    private List<Interval> listMarks(int keyPrefix) {
+        return readView(view -> DamageModel.listMarks(view, keyPrefix, WHOLE_KEY_PREFIX));
     }
 
-    private Collection<StoredDocument> getExpectedDocuments(int lane, Interval interval) {
-        return models.get(lane)
+    private Collection<StoredDocument> getExpectedDocuments(int keyPrefix, Interval interval) {
+        return models.get(keyPrefix)
                 .documents()
                 .subMap(interval.start(), interval.end())
                 .values();

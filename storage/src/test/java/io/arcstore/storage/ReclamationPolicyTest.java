@@ -79,15 +79,15 @@ class ReclamationPolicyTest {
     }
 
     @Test
-    void enclosedRangesOfOneLaneShareACompaction() {
-        KeyRange otherLane = new KeyRange(1, Interval.ofDocument(encodeOrder(1)));
+    void enclosedRangesOfOneKeyPrefixShareACompaction() {
+        KeyRange otherKeyPrefix = new KeyRange(1, Interval.ofDocument(encodeOrder(1)));
 
         policy.addDueRange(new KeyRange(0, Interval.ofDocument(encodeOrder(1))));
         policy.addDueRange(ARC);
         policy.addDueRange(new KeyRange(0, Interval.ofDocument(encodeOrder(2))));
-        policy.addDueRange(otherLane);
+        policy.addDueRange(otherKeyPrefix);
 
-        assertThat(policy.takeDueRanges()).containsExactly(ARC, otherLane);
+        assertThat(policy.takeDueRanges()).containsExactly(ARC, otherKeyPrefix);
     }
 
     private static Position encodeOrder(int order) {

@@ -50,7 +50,7 @@ class SalvageFuzzTest {
         try (var _ = store) {
             for (int step = 0; step < STEP_COUNT; step++) {
                 runStep();
-                store.assertRightOrDamaged(drawLane(), drawInterval(), random.nextBoolean());
+                store.assertRightOrDamaged(drawKeyPrefix(), drawInterval(), random.nextBoolean());
             }
             store.verifyFiles();
             store.countLostDocuments();
@@ -78,11 +78,11 @@ class SalvageFuzzTest {
             }
             case 8 -> store.repairMarks();
             case 9 -> {
-                int lane = drawLane();
+                int keyPrefix = drawKeyPrefix();
                 store.importDocuments(
-                        lane,
+                        keyPrefix,
                         drawRun().stream()
-                                .map(position -> store.createPut(lane, position, 100))
+                                .map(position -> store.createPut(keyPrefix, position, 100))
                                 .toList());
             }
             default -> store.writeChanges(drawChanges());
@@ -91,19 +91,20 @@ class SalvageFuzzTest {
 
     private List<DocumentChange> drawChanges() {
         List<DocumentChange> changes = new ArrayList<>();
-        int lane = drawLane();
+        int keyPrefix = drawKeyPrefix();
         switch (random.nextInt(10)) {
-            case 0 -> changes.add(new DeleteInterval(lane, lane, drawInterval()));
-            case 1 -> drawRun().forEach(position -> changes.add(new DeleteDocument(lane, lane, position)));
+            case 0 -> changes.add(new DeleteInterval(keyPrefix, keyPrefix, drawInterval()));
+            case 1 -> drawRun().forEach(position -> changes.add(new DeleteDocument(keyPrefix, keyPrefix, position)));
             case 2, 3, 4 -> {
                 for (int count = random.nextInt(600); count > 0; count--) {
                     changes.add(
                             random.nextBoolean()
-                                    ? store.createPut(lane, drawPosition(), 200)
-                                    : new DeleteDocument(lane, lane, drawPosition()));
+                                    ? store.createPut(keyPrefix, drawPosition(), 200)
+                                    : new DeleteDocument(keyPrefix, keyPrefix, drawPosition()));
                 }
             }
-            default -> drawRun().forEach(position -> changes.add(store.createPut(lane, position, random.nextInt(300))));
+            default ->
+                drawRun().forEach(position -> changes.add(store.createPut(keyPrefix, position, random.nextInt(300))));
         }
         return changes;
     }
@@ -135,8 +136,8 @@ class SalvageFuzzTest {
         }
     }
 
-    /** Lane 1 stays empty, so that some blocks span a whole lane. */
-    private int drawLane() {
+    /** Key prefix 1 stays empty, so that some blocks span a whole key prefix. */
+    private int drawKeyPrefix() {
         return random.nextInt(4) == 0 ? 2 : 0;
     }
 

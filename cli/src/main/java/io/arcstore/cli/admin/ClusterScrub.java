@@ -122,8 +122,8 @@ final class ClusterScrub {
 
     private void verifyFiles(String nodeId) {
         Response response = callStep(nodeId, new ScrubRequest.VerifyFiles());
-        if (response instanceof Response.Refusal refusal) {
-            problemsByNodeId.put(nodeId, "the files of node " + nodeId + ": " + refusal.message());
+        if (response instanceof Response.ErrorResponse errorResponse) {
+            problemsByNodeId.put(nodeId, "the files of node " + nodeId + ": " + errorResponse.message());
         } else {
             damagedFileCount.addAndGet(
                     response.requireType(RepairResponse.FileVerification.class).damagedFileCount());
@@ -157,8 +157,8 @@ final class ClusterScrub {
 
     private void compareReplicas(String leaderId, long arcId) {
         Response response = callStep(leaderId, new ScrubRequest.CompareReplicas(arcId));
-        if (response instanceof Response.Refusal refusal) {
-            problemsByArcId.put(arcId, refusal.message());
+        if (response instanceof Response.ErrorResponse errorResponse) {
+            problemsByArcId.put(arcId, errorResponse.message());
             return;
         }
         RepairResponse.Comparison comparison = response.requireType(RepairResponse.Comparison.class);
@@ -189,8 +189,8 @@ final class ClusterScrub {
                 return step.join();
             }
             if (client.callNode(nodeId, new Request.GetNodeStatus(), LIVENESS_INTERVAL)
-                    instanceof Response.Refusal refusal) {
-                return refusal;
+                    instanceof Response.ErrorResponse errorResponse) {
+                return errorResponse;
             }
         }
     }

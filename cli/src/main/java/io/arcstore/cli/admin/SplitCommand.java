@@ -84,7 +84,7 @@ public final class SplitCommand extends AdminCommand {
                 paramLabel = "N",
                 description =
                         "Cut the stored documents into N equal ranges, for random ids. The default for a root, with 4.")
-        private @Nullable Integer pieceCount;
+        private @Nullable Integer partitionCount;
 
         @Option(names = "--at", paramLabel = "CHILD", description = "Start a range at this child. Repeatable.")
         private @Nullable List<String> children;
@@ -93,8 +93,8 @@ public final class SplitCommand extends AdminCommand {
             if (children != null) {
                 return new ControllerRequest.Boundaries(children);
             }
-            return pieceCount != null || (stripeCount == null && isRoot)
-                    ? new ControllerRequest.EqualPieces(Objects.requireNonNullElse(pieceCount, DEFAULT_COUNT))
+            return partitionCount != null || (stripeCount == null && isRoot)
+                    ? new ControllerRequest.EqualPartitions(Objects.requireNonNullElse(partitionCount, DEFAULT_COUNT))
                     : new ControllerRequest.Stripes(Objects.requireNonNullElse(stripeCount, DEFAULT_COUNT));
         }
     }

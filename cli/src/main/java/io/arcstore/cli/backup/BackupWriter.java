@@ -55,7 +55,7 @@ public record BackupWriter(
         return manifest;
     }
 
-    /** Cuts the positions where the arcs start, except that a split root gets one interval for all its pieces. */
+    /** Cuts the positions where the arcs start, except that a split root gets one interval for all its partitions. */
     static List<Interval> planIntervals(List<Arc> arcs) {
         Set<Position> boundaries = new TreeSet<>(List.of(Position.MIN, Position.MAX));
         for (Arc arc : arcs) {
@@ -78,7 +78,7 @@ public record BackupWriter(
         return new Part(interval, arcs, documentCount, BackupDirectory.syncFile(file));
     }
 
-    /** Every write raises the last version of its arc, and the pieces of a split inherit it. */
+    /** Every write raises the last version of its arc, and the partitions of a split inherit it. */
     private boolean hasChanged(Part part) {
         return client.captureInterval(part.interval(), /* isRetained= */ false).stream()
                 .anyMatch(current -> part.arcs().stream()

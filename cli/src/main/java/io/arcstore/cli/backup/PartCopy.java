@@ -80,7 +80,7 @@ final class PartCopy {
 
     private ScanResult readDocuments(CapturedArc arc, Interval remaining, int limit) {
         return client.callNode(arc.nodeId(), arc.createRead(remaining, limit), READ_TIMEOUT)
-                .requireType(Response.PieceResult.class)
+                .requireType(Response.PartitionResult.class)
                 .results()
                 .getFirst();
     }

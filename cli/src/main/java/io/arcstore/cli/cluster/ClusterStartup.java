@@ -216,8 +216,8 @@ final class ClusterStartup implements AutoCloseable {
     private Map<String, Response.NodeStatus> fetchStatuses(Collection<String> addresses) {
         Map<String, Response.NodeStatus> statuses = new LinkedHashMap<>();
         callNodes(addresses, new Request.GetNodeStatus(), STATUS_TIMEOUT).forEach((address, response) -> {
-            if (response instanceof Response.Refusal refusal) {
-                pendingReason = "node " + address + ": " + refusal.message();
+            if (response instanceof Response.ErrorResponse errorResponse) {
+                pendingReason = "node " + address + ": " + errorResponse.message();
             } else {
                 statuses.put(address, response.requireType(Response.NodeStatus.class));
             }

@@ -26,14 +26,14 @@ public final class LocateCommand extends ClientCommand {
                         arc.id(),
                         Objects.requireNonNullElse(arc.leader(), "-"),
                         String.join(",", arc.owners()),
-                        describePiece(arc.piece())));
+                        describePartition(arc.piece())));
         output.printResult(
                 writer -> ResultFields.addLocation(writer, location),
                 () -> "Epoch " + location.epoch() + "\n\n" + table);
         return ExitCode.OK;
     }
 
-    private static String describePiece(Location.Piece piece) {
+    private static String describePartition(Location.Piece piece) {
         StringJoiner parts = new StringJoiner(", ").setEmptyValue("all");
         Stripe stripe = piece.stripe();
         if (stripe != null) {

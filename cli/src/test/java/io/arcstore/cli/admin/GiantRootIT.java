@@ -80,7 +80,7 @@ class GiantRootIT {
     }
 
     @Test
-    void splitCutsARootIntoEqualPiecesThatMoveApart() {
+    void splitCutsARootIntoEqualPartitionsThatMoveApart() {
         writeOrders("sellers/9", 0, 100, coordinate -> Operation.put(coordinate, JSON));
 
         cluster.run("split", "sellers/9").requireSuccess();
@@ -107,7 +107,7 @@ class GiantRootIT {
     void impossibleSplitIsRefusedWithTheCause() {
         cluster.run("split", "sellers").requireFailure(1, "above the root depth");
         assertRefused("sellers/11/orders", new ControllerRequest.Stripes(17), "expected 2 to 16");
-        assertRefused("sellers/11/orders", new ControllerRequest.EqualPieces(2), "only a whole root");
+        assertRefused("sellers/11/orders", new ControllerRequest.EqualPartitions(2), "only a whole root");
         cluster.run("split", "sellers/11").requireFailure(1, "too few documents");
     }
 
@@ -116,8 +116,8 @@ class GiantRootIT {
                 client.callController(new ControllerRequest.SplitRoot(coordinate, layout), Duration.ofSeconds(30));
         assertThat(response)
                 .isInstanceOfSatisfying(
-                        Response.Refusal.class,
-                        refusal -> assertThat(refusal.message()).contains(expectedMessage));
+                        Response.ErrorResponse.class,
+                        errorResponse -> assertThat(errorResponse.message()).contains(expectedMessage));
     }
 
     private static void writeOrders(String root, int startId, int endId, Function<String, Operation> factory) {

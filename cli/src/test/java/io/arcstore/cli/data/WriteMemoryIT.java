@@ -95,14 +95,14 @@ class WriteMemoryIT {
     }
 
     @Test
-    void manyPiecesPreparePatchesOfLargeDocuments() {
-        int pieceCount = 32;
-        splitRoot("pieces/1", IntStream.range(1, pieceCount));
-        IntStream.range(0, pieceCount).forEach(index -> client.put("pieces/1/" + index, LARGE_DOCUMENT));
+    void manyPartitionsPreparePatchesOfLargeDocuments() {
+        int partitionCount = 32;
+        splitRoot("pieces/1", IntStream.range(1, partitionCount));
+        IntStream.range(0, partitionCount).forEach(index -> client.put("pieces/1/" + index, LARGE_DOCUMENT));
 
-        client.batch(createBatch(pieceCount, index -> Operation.patch("pieces/1/" + index, SMALL_PATCH)));
+        client.batch(createBatch(partitionCount, index -> Operation.patch("pieces/1/" + index, SMALL_PATCH)));
 
-        IntStream.range(0, pieceCount).forEach(index -> assertPatched("pieces/1/" + index));
+        IntStream.range(0, partitionCount).forEach(index -> assertPatched("pieces/1/" + index));
     }
 
     @Test

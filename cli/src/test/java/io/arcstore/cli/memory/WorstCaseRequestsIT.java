@@ -41,7 +41,7 @@ class WorstCaseRequestsIT {
     private static final int MEMORY_MEBIBYTES = Integer.getInteger("arcstore.memoryMebibytes", 512);
     private static final int READERS_PER_ROOT = Integer.getInteger("arcstore.readersPerRoot", 3);
     private static final int CLIENT_COUNT = 4;
-    private static final int PIECE_COUNT = 32;
+    private static final int PARTITION_COUNT = 32;
     private static final Pattern PEAK_RESIDENT_FIELD = Pattern.compile("VmHWM:\\s*(\\d+) kB");
 
     private final Random random = new Random(SEED);
@@ -143,8 +143,8 @@ class WorstCaseRequestsIT {
     private CheckedRoot createRangeSplitRoot() {
         CheckedRoot root = createRoot(random.nextBoolean());
         List<String> arguments = new ArrayList<>(List.of("split", root.getCollection()));
-        for (int index = 1; index < PIECE_COUNT; index++) {
-            arguments.add("--at=" + (RequestGenerator.FIRST_ID + index * RequestGenerator.ID_COUNT / PIECE_COUNT));
+        for (int index = 1; index < PARTITION_COUNT; index++) {
+            arguments.add("--at=" + (RequestGenerator.FIRST_ID + index * RequestGenerator.ID_COUNT / PARTITION_COUNT));
         }
         cluster.run(arguments.toArray(String[]::new)).requireSuccess();
         return root;

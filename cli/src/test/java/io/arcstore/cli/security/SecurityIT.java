@@ -15,10 +15,10 @@ import io.arcstore.model.Role;
 import io.arcstore.model.TokenText;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.SurveyRequest;
+import io.arcstore.protocol.StatisticsRequest;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -127,8 +127,8 @@ class SecurityIT {
         assertThat(findUnrefusedRequests(
                         getOptions(file.token()),
                         ErrorCode.FORBIDDEN,
-                        request -> request instanceof PieceRequest
-                                || request instanceof SurveyRequest
+                        request -> request instanceof PartitionRequest
+                                || request instanceof StatisticsRequest
                                 || request instanceof ControllerRequest.SubmitReports
                                 || request instanceof Request.RelayReports
                                 || request instanceof Request.GetNodeStatus))
@@ -214,8 +214,8 @@ class SecurityIT {
                             new Request.GetTopology(0),
                             TIMEOUT))
                     .isInstanceOfSatisfying(
-                            Response.Refusal.class,
-                            refusal -> assertThat(refusal.message()).contains("matching localhost"));
+                            Response.ErrorResponse.class,
+                            errorResponse -> assertThat(errorResponse.message()).contains("matching localhost"));
         }
     }
 
@@ -309,8 +309,8 @@ class SecurityIT {
             return SampleRequests.createAll().stream()
                     .filter(isSelected)
                     .filter(request -> !(client.callNode(file.seeds().getFirst(), request, TIMEOUT)
-                                    instanceof Response.Refusal refusal
-                            && refusal.code() == code))
+                                    instanceof Response.ErrorResponse errorResponse
+                            && errorResponse.code() == code))
                     .map(request -> request.getClass().getSimpleName())
                     .collect(Collectors.toSet());
         }

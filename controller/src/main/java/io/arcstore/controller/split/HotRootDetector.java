@@ -3,8 +3,8 @@ package io.arcstore.controller.split;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Position;
 import io.arcstore.protocol.Scheduler;
-import io.arcstore.protocol.SurveyRequest;
-import io.arcstore.protocol.SurveyResponse.WriteSurvey;
+import io.arcstore.protocol.StatisticsRequest;
+import io.arcstore.protocol.StatisticsResponse.WriteStatistics;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -17,30 +17,30 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples the writes of the hottest arcs, and proposes splits of roots that stay hot. Pieces are never merged and make
- * the reads of their root more expensive, so a burst causes no split, and the pieces of a root are bounded by its size.
+ * Samples the writes of the hottest arcs, and proposes splits of roots that stay hot. Partitions are never merged and make
+ * the reads of their root more expensive, so a burst causes no split, and the partitions of a root are bounded by its size.
  */
 final class HotRootDetector {
-    private static final long SURVEY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long STATISTICS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long MIN_HOT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** How many writes an unsplit root must receive while it is hot. */
     private static final double MIN_HOT_WRITE_COUNT = 50_000;
-    /** Longer than the time after a split in which the pieces have no measured rate. */
+    /** Longer than the time after a split in which the partitions have no measured rate. */
     private static final long HOT_PERIOD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
-    /** The shares of the pieces are compared only when all have existed for this long. */
+    /** The shares of the partitions are compared only when all have existed for this long. */
     private static final long RATE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
 
-    /** A piece may receive this multiple of an even share of the writes of its root. */
+    /** A partition may receive this multiple of an even share of the writes of its root. */
     private static final double SHARE_TOLERANCE = 1.25;
-    /** A piece that receives appends is cut at this fraction of the size limit, before it needs a scan. */
+    /** A partition that receives appends is cut at this fraction of the size limit, before it needs a scan. */
     private static final double TAIL_CUT_FILL_RATIO = 0.7;
 
     /** A root that occurs less often in a sample may be its most frequent one by chance. */
     private static final int MIN_RANKED_OCCURRENCES = 4;
 
-    private static final int BASE_PIECE_LIMIT = 32;
-    private static final int PIECES_PER_SIZE_LIMIT = 4;
+    private static final int BASE_PARTITION_LIMIT = 32;
+    private static final int PARTITIONS_PER_SIZE_LIMIT = 4;
 
     private final Scheduler scheduler;
     private final NodeCaller caller;
@@ -54,18 +54,19 @@ final class HotRootDetector {
         this.proposalConsumer = proposalConsumer;
     }
 
-    void surveyArcs(LoadSummary summary) {
+    void sampleArcs(LoadSummary summary) {
         hotPeriods.values().removeIf(period -> scheduler.getNanos() - period.lastNanos > HOT_PERIOD_TIMEOUT_NANOS);
-        Set<Long> surveyedIds = new HashSet<>();
+        Set<Long> sampledIds = new HashSet<>();
         for (ArcReport report : summary.hottestArcs) {
-            surveyedIds.add(report.getArc().id());
-            requestSurvey(report, (sampled, survey) -> onWholeArcSurvey(summary, report, sampled, survey));
+            sampledIds.add(report.getArc().id());
+            requestStatistics(
+                    report, (sampled, statistics) -> onWholeArcStatistics(summary, report, sampled, statistics));
         }
-        summary.piecesByRoot.forEach((root, pieces) -> surveyPieces(summary, root, pieces, surveyedIds));
-        sampledArcs.keySet().retainAll(surveyedIds);
+        summary.partitionsByRoot.forEach((root, partitions) -> samplePartitions(summary, root, partitions, sampledIds));
+        sampledArcs.keySet().retainAll(sampledIds);
     }
 
-    /** Returns the estimated writes per second of the hottest root of each surveyed arc of whole roots. */
+    /** Returns the estimated writes per second of the hottest root of each sampled arc of whole roots. */
     Map<Position, Double> getRates() {
         Map<Position, Double> rates = new TreeMap<>();
         for (SampledArc sampled : sampledArcs.values()) {
@@ -76,9 +77,10 @@ final class HotRootDetector {
         return rates;
     }
 
-    private void onWholeArcSurvey(LoadSummary summary, ArcReport report, SampledArc sampled, WriteSurvey survey) {
+    private void onWholeArcStatistics(
+            LoadSummary summary, ArcReport report, SampledArc sampled, WriteStatistics statistics) {
         Map.Entry<Position, Long> hottest = Collections.max(
-                PositionSamples.countOccurrences(survey.positions().stream()
+                PositionSamples.countOccurrences(statistics.positions().stream()
                                 .map(position -> PositionSamples.getRoot(position, summary.rootDepths)))
                         .entrySet(),
                 Map.Entry.comparingByValue());
@@ -86,9 +88,9 @@ final class HotRootDetector {
         sampled.hottestRoot = hottest.getValue() >= MIN_RANKED_OCCURRENCES ? root : null;
         sampled.rootWritesPerSecond = report.writesPerSecond()
                 * hottest.getValue()
-                / survey.positions().size();
+                / statistics.positions().size();
         HotPeriod period = recordRate(summary, root, sampled.rootWritesPerSecond, 1);
-        WritePattern pattern = sampled.addSurvey(survey);
+        WritePattern pattern = sampled.addStatistics(statistics);
         if (pattern != null
                 && period != null
                 && period.hotNanos >= MIN_HOT_NANOS
@@ -97,22 +99,23 @@ final class HotRootDetector {
         }
     }
 
-    private void surveyPieces(LoadSummary summary, Position root, List<ArcReport> pieces, Set<Long> surveyedIds) {
-        double rootRate = LoadSummary.sumWrites(pieces);
-        HotPeriod period = recordRate(summary, root, rootRate, pieces.size());
-        double pieceLimit = BASE_PIECE_LIMIT
-                + PIECES_PER_SIZE_LIMIT * summary.sizeLimit.computeFillRatio(LoadSummary.sumUsage(pieces));
+    private void samplePartitions(
+            LoadSummary summary, Position root, List<ArcReport> partitions, Set<Long> sampledIds) {
+        double rootRate = LoadSummary.sumWrites(partitions);
+        HotPeriod period = recordRate(summary, root, rootRate, partitions.size());
+        double partitionLimit = BASE_PARTITION_LIMIT
+                + PARTITIONS_PER_SIZE_LIMIT * summary.sizeLimit.computeFillRatio(LoadSummary.sumUsage(partitions));
         boolean canSpread = period != null
-                && scheduler.getNanos() - period.pieceCountNanos >= RATE_DELAY_NANOS
-                && pieces.size() < pieceLimit;
-        for (ArcReport piece : pieces) {
-            double shareRatio = canSpread ? summary.spreadCount * piece.writesPerSecond() / rootRate : 0;
-            boolean isNearlyFull = summary.sizeLimit.computeFillRatio(piece.getUsage()) > TAIL_CUT_FILL_RATIO
-                    && piece.status().isUsageExact();
-            if (shareRatio > SHARE_TOLERANCE || (isNearlyFull && piece.writesPerSecond() > 0)) {
-                surveyedIds.add(piece.getArc().id());
-                requestSurvey(piece, (sampled, survey) -> {
-                    WritePattern pattern = sampled.addSurvey(survey);
+                && scheduler.getNanos() - period.partitionCountNanos >= RATE_DELAY_NANOS
+                && partitions.size() < partitionLimit;
+        for (ArcReport partition : partitions) {
+            double shareRatio = canSpread ? summary.spreadCount * partition.writesPerSecond() / rootRate : 0;
+            boolean isNearlyFull = summary.sizeLimit.computeFillRatio(partition.getUsage()) > TAIL_CUT_FILL_RATIO
+                    && partition.status().isUsageExact();
+            if (shareRatio > SHARE_TOLERANCE || (isNearlyFull && partition.writesPerSecond() > 0)) {
+                sampledIds.add(partition.getArc().id());
+                requestStatistics(partition, (sampled, statistics) -> {
+                    WritePattern pattern = sampled.addStatistics(statistics);
                     if (pattern != null) {
                         SplitProposal spreading = shareRatio > SHARE_TOLERANCE
                                 ? pattern.proposeSpreading(root, summary.spreadCount, (int) Math.ceil(shareRatio))
@@ -125,27 +128,32 @@ final class HotRootDetector {
     }
 
     /** Returns the current hot period of {@code root}, or null if it is not hot now or cannot be spread. */
-    private @Nullable HotPeriod recordRate(LoadSummary summary, Position root, double writesPerSecond, int pieceCount) {
+    private @Nullable HotPeriod recordRate(
+            LoadSummary summary, Position root, double writesPerSecond, int partitionCount) {
         if (writesPerSecond < summary.hotWritesPerSecond || summary.spreadCount == 1) {
             return null;
         }
         HotPeriod period = hotPeriods.computeIfAbsent(root, _ -> new HotPeriod(scheduler.getNanos()));
-        period.extendTo(scheduler.getNanos(), writesPerSecond, pieceCount);
+        period.extendTo(scheduler.getNanos(), writesPerSecond, partitionCount);
         return period;
     }
 
-    private void requestSurvey(ArcReport report, BiConsumer<SampledArc, WriteSurvey> callback) {
+    private void requestStatistics(ArcReport report, BiConsumer<SampledArc, WriteStatistics> callback) {
         Arc arc = report.getArc();
         SampledArc sampled = sampledArcs.compute(
                 arc.id(),
                 (_, existing) -> existing != null && existing.isSameSource(report) ? existing : new SampledArc(report));
-        caller.call(report.getLeader(), new SurveyRequest.SurveyWrites(arc.id()), SURVEY_TIMEOUT_NANOS, response -> {
-            if (response instanceof WriteSurvey survey
-                    && survey.arc().splitEpoch() == arc.splitEpoch()
-                    && !survey.positions().isEmpty()) {
-                callback.accept(sampled, survey);
-            }
-        });
+        caller.call(
+                report.getLeader(),
+                new StatisticsRequest.GetWriteStatistics(arc.id()),
+                STATISTICS_TIMEOUT_NANOS,
+                response -> {
+                    if (response instanceof WriteStatistics statistics
+                            && statistics.arc().splitEpoch() == arc.splitEpoch()
+                            && !statistics.positions().isEmpty()) {
+                        callback.accept(sampled, statistics);
+                    }
+                });
     }
 
     private void submitProposal(@Nullable SplitProposal proposal) {
@@ -154,10 +162,10 @@ final class HotRootDetector {
         }
     }
 
-    /** The surveys of one arc with one extent on one leader. */
+    /** The statistics of one arc with one extent on one leader. */
     private static final class SampledArc {
         private final ArcReport source;
-        private @Nullable WriteSurvey previous;
+        private @Nullable WriteStatistics previous;
         private @Nullable Position hottestRoot;
         private double rootWritesPerSecond;
 
@@ -171,13 +179,13 @@ final class HotRootDetector {
         }
 
         @Nullable
-        WritePattern addSurvey(WriteSurvey survey) {
-            if (survey.positions().size() < WritePattern.MIN_SAMPLE_SIZE) {
+        WritePattern addStatistics(WriteStatistics statistics) {
+            if (statistics.positions().size() < WritePattern.MIN_SAMPLE_SIZE) {
                 return null;
             }
-            WriteSurvey earlier = previous;
-            previous = survey;
-            return earlier == null ? null : new WritePattern(earlier, survey);
+            WriteStatistics earlier = previous;
+            previous = statistics;
+            return earlier == null ? null : new WritePattern(earlier, statistics);
         }
     }
 
@@ -186,22 +194,22 @@ final class HotRootDetector {
         private long lastNanos;
         private long hotNanos;
         private double writeCount;
-        private int pieceCount;
-        /** When {@link #pieceCount} last changed. */
-        private long pieceCountNanos;
+        private int partitionCount;
+        /** When {@link #partitionCount} last changed. */
+        private long partitionCountNanos;
 
         HotPeriod(long startNanos) {
             lastNanos = startNanos;
         }
 
-        void extendTo(long nowNanos, double writesPerSecond, int newPieceCount) {
+        void extendTo(long nowNanos, double writesPerSecond, int newPartitionCount) {
             long elapsedNanos = Math.min(nowNanos - lastNanos, RootSplitter.INTERVAL_NANOS * 3 / 2);
             lastNanos = nowNanos;
             hotNanos += elapsedNanos;
             writeCount += writesPerSecond * elapsedNanos / 1e9;
-            if (pieceCount != newPieceCount) {
-                pieceCount = newPieceCount;
-                pieceCountNanos = nowNanos;
+            if (partitionCount != newPartitionCount) {
+                partitionCount = newPartitionCount;
+                partitionCountNanos = nowNanos;
             }
         }
     }

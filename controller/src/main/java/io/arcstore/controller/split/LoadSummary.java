@@ -16,9 +16,9 @@ import java.util.function.ToDoubleFunction;
 
 /** The few arcs that may hold a giant root, and the thresholds for this cluster. It is computed on a worker thread. */
 public final class LoadSummary {
-    /** How many of the hottest arcs, and of the densest, are surveyed. */
+    /** How many of the hottest arcs, and of the densest, are sampled. */
     static final int CANDIDATE_COUNT = 10;
-    /** The fewest pieces that keep each node below a third of the writes of a root. Each one adds nodes to its reads. */
+    /** The fewest partitions that keep each node below a third of the writes of a root. Each one adds nodes to its reads. */
     private static final int MAX_SPREAD_COUNT = 4;
 
     private static final double MIN_HOT_WRITES_PER_SECOND = 100;
@@ -31,11 +31,11 @@ public final class LoadSummary {
     final RootDepths rootDepths;
     final SizeLimit sizeLimit;
     final double hotWritesPerSecond;
-    /** Over how many pieces the writes of a hot root are spread. */
+    /** Over how many partitions the writes of a hot root are spread. */
     final int spreadCount;
 
-    /** The pieces of each split root. */
-    final Map<Position, List<ArcReport>> piecesByRoot = new TreeMap<>();
+    /** The partitions of each split root. */
+    final Map<Position, List<ArcReport>> partitionsByRoot = new TreeMap<>();
     /** The arcs of whole roots with the most writes. */
     final List<ArcReport> hottestArcs;
     /** The arcs of whole roots with the most bytes beyond their share of the hash space. */
@@ -51,7 +51,7 @@ public final class LoadSummary {
             if (arc.id() != Arc.CONTROLLER_ID
                     && arc.splitEpoch() == topology.getPlacement(arc.id()).arc().splitEpoch()) {
                 HashRanges.findBoundaryInsideRoot(arc.extent())
-                        .map(boundary -> piecesByRoot.computeIfAbsent(
+                        .map(boundary -> partitionsByRoot.computeIfAbsent(
                                 PositionSamples.getRoot(boundary, rootDepths), root -> new ArrayList<>()))
                         .orElse(wholeArcs)
                         .add(report);

@@ -62,15 +62,15 @@ public final class PositionSamples {
     }
 
     /**
-     * Returns ascending boundaries that divide a sample of one root into at most {@code pieceCount} equal parts. Each
+     * Returns ascending boundaries that divide a sample of one root into at most {@code partitionCount} equal parts. Each
      * has the fewest segments that separate two sampled positions, so the subtree of a small child stays whole.
      */
-    static List<Position> findQuantiles(List<Position> sample, int pieceCount) {
+    static List<Position> findQuantiles(List<Position> sample, int partitionCount) {
         List<Position> sorted = sample.stream().sorted().toList();
         NavigableSet<Position> distinct = new TreeSet<>(sorted);
         NavigableSet<Position> boundaries = new TreeSet<>();
-        for (int index = 1; index < pieceCount && !sorted.isEmpty(); index++) {
-            Position quantile = sorted.get(sorted.size() * index / pieceCount);
+        for (int index = 1; index < partitionCount && !sorted.isEmpty(); index++) {
+            Position quantile = sorted.get(sorted.size() * index / partitionCount);
             Position previous = distinct.lower(quantile);
             if (previous != null) {
                 int segmentCount = 1;

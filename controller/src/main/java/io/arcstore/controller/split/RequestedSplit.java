@@ -21,7 +21,7 @@ import java.util.function.LongFunction;
  * until the topology satisfies it, so a failover of the controller loses nothing.
  */
 public final class RequestedSplit {
-    private static final int MAX_PIECE_COUNT = 64;
+    private static final int MAX_PARTITION_COUNT = 64;
 
     private final Topology topology;
     private final Coordinate coordinate;
@@ -56,9 +56,9 @@ public final class RequestedSplit {
         return true;
     }
 
-    /** Returns whether a piece starts at each of {@code children}, or else proposes the missing cuts. */
+    /** Returns whether a partition starts at each of {@code children}, or else proposes the missing cuts. */
     public boolean advanceToBoundaries(List<String> children) {
-        requireCount("boundary count", children.size(), 1, MAX_PIECE_COUNT);
+        requireCount("boundary count", children.size(), 1, MAX_PARTITION_COUNT);
         List<Position> boundaries = children.stream()
                 .map(child -> PositionCodec.encode(
                         coordinate.resolve(Coordinate.parse(child).toString()),
@@ -79,16 +79,16 @@ public final class RequestedSplit {
         return isComplete;
     }
 
-    /** Returns whether the root has {@code pieceCount} pieces or more, or else has its largest piece divided. */
-    public boolean advanceToPieces(
-            int pieceCount, LongFunction<Optional<ArcReport>> reportFinder, RootSplitter splitter) {
-        requireCount("piece count", pieceCount, 2, MAX_PIECE_COUNT);
+    /** Returns whether the root has {@code partitionCount} partitions or more, or else has its largest partition divided. */
+    public boolean advanceToPartitions(
+            int partitionCount, LongFunction<Optional<ArcReport>> reportFinder, RootSplitter splitter) {
+        requireCount("partition count", partitionCount, 2, MAX_PARTITION_COUNT);
         Coordinate root = topology.getSettings().rootDepths().getRoot(coordinate);
         if (!root.equals(coordinate)) {
-            throw createError("only a whole root, such as " + root + ", can be divided into equal pieces");
+            throw createError("only a whole root, such as " + root + ", can be divided into equal partitions");
         }
         List<Arc> arcs = findArcs();
-        if (arcs.size() >= pieceCount) {
+        if (arcs.size() >= partitionCount) {
             return true;
         }
         List<ArcReport> reports = arcs.stream()
@@ -106,9 +106,9 @@ public final class RequestedSplit {
                 proposalConsumer.accept(SplitProposal.ofRanges(largest.getArc(), position, List.of()));
             } else if (largest.getUsage().documentCount() < 2) {
                 throw createError(
-                        "it has too few documents for " + pieceCount + " pieces; name the boundaries instead");
+                        "it has too few documents for " + partitionCount + " partitions; name the boundaries instead");
             } else {
-                splitter.proposeEqualPieces(largest, pieceCount - arcs.size() + 1, proposalConsumer);
+                splitter.proposeEqualPartitions(largest, partitionCount - arcs.size() + 1, proposalConsumer);
             }
         }
         return false;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * measures again.
  */
 public final class RootSplitter {
-    /** How often {@link #surveyArcs} is called. */
+    /** How often {@link #sampleArcs} is called. */
     public static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final HotRootDetector hotRoots;
@@ -33,17 +33,18 @@ public final class RootSplitter {
         largeRoots = new LargeRootDetector(scheduler, caller, proposalConsumer);
     }
 
-    public void surveyArcs(LoadSummary newSummary) {
+    public void sampleArcs(LoadSummary newSummary) {
         summary = newSummary;
-        hotRoots.surveyArcs(newSummary);
-        largeRoots.surveyArcs(newSummary);
+        hotRoots.sampleArcs(newSummary);
+        largeRoots.sampleArcs(newSummary);
     }
 
-    /** Scans an arc and proposes to cut its largest root into equal pieces. It does nothing during another scan. */
-    void proposeEqualPieces(ArcReport report, int pieceCount, Consumer<SplitProposal> proposalConsumer) {
+    /** Scans an arc and proposes to cut its largest root into equal partitions. It does nothing during another scan. */
+    void proposeEqualPartitions(ArcReport report, int partitionCount, Consumer<SplitProposal> proposalConsumer) {
         largeRoots.requestScan(
                 report,
-                survey -> LargeRootDetector.createProposal(survey, pieceCount).ifPresent(proposalConsumer));
+                statistics -> LargeRootDetector.createProposal(statistics, partitionCount)
+                        .ifPresent(proposalConsumer));
     }
 
     public ControllerResponse.RootRanking rankRoots() {
@@ -53,9 +54,9 @@ public final class RootSplitter {
         }
         Map<Position, Double> rates = hotRoots.getRates();
         Map<Position, Usage> sizes = largeRoots.estimateSizes(current);
-        current.piecesByRoot.forEach((root, pieces) -> {
-            rates.put(root, LoadSummary.sumWrites(pieces));
-            sizes.put(root, LoadSummary.sumUsage(pieces));
+        current.partitionsByRoot.forEach((root, partitions) -> {
+            rates.put(root, LoadSummary.sumWrites(partitions));
+            sizes.put(root, LoadSummary.sumUsage(partitions));
         });
         return new ControllerResponse.RootRanking(
                 selectTop(rates, rate -> rate, HotRoot::new),

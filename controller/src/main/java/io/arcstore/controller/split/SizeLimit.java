@@ -4,7 +4,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
 import io.arcstore.model.planner.Planner;
 
-/** The size above which a root, or a piece of one, is split. */
+/** The size above which a root, or a partition of one, is split. */
 public record SizeLimit(long maxBytes, double maxPaddedBytes) {
     /** Copying, compacting and scanning cost time per document, so small documents count as this large. */
     private static final long MIN_DOCUMENT_BYTES = 256;

@@ -11,10 +11,10 @@ import java.util.function.BiFunction;
 /**
  * A split that has no epoch and no arc ids yet. It is valid while {@code arc} has not split again.
  *
- * @param factory creates the order from its epoch and its first arc id
+ * @param factory creates the placement operation from its epoch and its first arc id
  */
 public record SplitProposal(Arc arc, BiFunction<Long, Long, Split> factory) {
-    /** Cuts at the ascending {@code boundaries} inside {@code root}, and around the root, so no piece has another root. */
+    /** Cuts at the ascending {@code boundaries} inside {@code root}, and around the root, so no partition has another root. */
     static SplitProposal ofRanges(Arc arc, Position root, List<Position> boundaries) {
         Interval rootInterval = Interval.ofRootHash(root);
         List<Position> all = new ArrayList<>(boundaries);

@@ -4,7 +4,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Stripe;
-import io.arcstore.protocol.SurveyResponse.WriteSurvey;
+import io.arcstore.protocol.StatisticsResponse.WriteStatistics;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  * Compares two successive samples of the writes to an arc. A split is proposed only if, had it been made after the
  * earlier sample, it would have divided the later one. So neither one hot document nor a sweep over old keys causes one.
  */
-public record WritePattern(WriteSurvey earlier, WriteSurvey later) {
+public record WritePattern(WriteStatistics earlier, WriteStatistics later) {
     public static final int MIN_SAMPLE_SIZE = 128;
 
     /** The median of the earlier sample must leave this fraction of the later one on each side. */
     private static final double MIN_SIDE_SHARE = 0.3;
-    /** A hot piece with fewer distinct documents in a sample is left whole. */
+    /** A hot partition with fewer distinct documents in a sample is left whole. */
     private static final int MIN_DISTINCT_POSITIONS = 32;
 
     /** Returns the collection that receives children above its highest one, if there is one. */
@@ -69,7 +69,7 @@ public record WritePattern(WriteSurvey earlier, WriteSurvey later) {
         return SplitProposal.ofRanges(later.arc(), root, PositionSamples.findQuantiles(sample, rangeCount));
     }
 
-    /** Proposes to cut before the newest appended child. The new piece is nearly empty, so moving it copies little. */
+    /** Proposes to cut before the newest appended child. The new partition is nearly empty, so moving it copies little. */
     @Nullable
     SplitProposal proposeTailCut(Position root) {
         Position collection = findAppendedCollection();

@@ -11,11 +11,11 @@ final class ArcSizes {
     /** Added to an arc of mean width, so that an empty or tiny cluster balances by hash width, with no threshold. */
     private static final double BASE_BYTES_PER_ARC = 256 << 10;
     /**
-     * A piece of a split root counts as at most this many mean arcs. Otherwise, where that root is most of the data,
-     * all other roots and their traffic would move to the few nodes without a piece. Pieces are spread by their
+     * A partition of a split root counts as at most this many mean arcs. Otherwise, where that root is most of the data,
+     * all other roots and their traffic would move to the few nodes without a partition. Partitions are spread by their
      * count, and only one below 256 MiB can exceed this ratio, which bounds the resulting imbalance.
      */
-    private static final double MAX_PIECE_RATIO = 2;
+    private static final double MAX_PARTITION_RATIO = 2;
 
     /**
      * The bytes of another arc beyond this many mean arcs belong to one large root, and count only once that root is large
@@ -35,7 +35,7 @@ final class ArcSizes {
         int arcCount = 0;
         for (Placement placement : placements) {
             Arc arc = placement.arc();
-            if (arc.id() != Arc.CONTROLLER_ID && !isPiece(arc)) {
+            if (arc.id() != Arc.CONTROLLER_ID && !isPartition(arc)) {
                 arcCount++;
                 ArcLoad load = loads.get(arc.id());
                 if (load != null) {
@@ -63,14 +63,14 @@ final class ArcSizes {
 
     double getSize(Arc arc) {
         double size = getLoad(arc).usage().byteCount() + baseBytes * HashRanges.getWidth(arc.extent());
-        if (isPiece(arc)) {
-            return Math.min(size, MAX_PIECE_RATIO * meanSize);
+        if (isPartition(arc)) {
+            return Math.min(size, MAX_PARTITION_RATIO * meanSize);
         }
         double expectedSize = Math.max(meanSize, (bytesPerWidth + baseBytes) * HashRanges.getWidth(arc.extent()));
         return size - Math.min(Planner.MIN_ROOT_SPLIT_BYTES, Math.max(0, size - MAX_DENSE_ARC_RATIO * expectedSize));
     }
 
-    static boolean isPiece(Arc arc) {
+    static boolean isPartition(Arc arc) {
         return HashRanges.findBoundaryInsideRoot(arc.extent()).isPresent();
     }
 }

@@ -6,22 +6,22 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Places the arcs that byte balancing leaves alone: write-hot arcs and the pieces of split roots. In order of priority,
- * it separates hot arcs, evens out the pieces of each root, and evens out the pieces of all roots. No move worsens a
- * goal of higher priority, so the loop terminates. Pieces are counted, not measured, so their sizes add no noise.
+ * Places the arcs that byte balancing leaves alone: write-hot arcs and the partitions of split roots. In order of priority,
+ * it separates hot arcs, evens out the partitions of each root, and evens out the partitions of all roots. No move worsens a
+ * goal of higher priority, so the loop terminates. Partitions are counted, not measured, so their sizes add no noise.
  */
 final class HotspotSpreader {
     private final Layout layout;
     private final HotspotRule rule;
     private final double[] excessRates;
-    private final int[] pieceCounts;
-    private final Map<Long, int[]> pieceCountsByRoot = new HashMap<>();
+    private final int[] partitionCounts;
+    private final Map<Long, int[]> partitionCountsByRoot = new HashMap<>();
 
     HotspotSpreader(Layout layout) {
         this.layout = layout;
         this.rule = layout.writeRule;
         this.excessRates = new double[layout.nodes.size()];
-        this.pieceCounts = new int[layout.nodes.size()];
+        this.partitionCounts = new int[layout.nodes.size()];
         for (PlannedArc arc : layout.arcs) {
             for (PlannedNode owner : arc.copyset.owners) {
                 countReplica(arc, owner, 1);
@@ -59,7 +59,7 @@ final class HotspotSpreader {
                                 TransferSearch.exceedsPeerLimit(layout, arc.copyset, donor, node, true))
                         .thenComparingDouble(node -> isHot ? excessRates[node.index] : 0)
                         .thenComparingInt(node -> rootCounts[node.index])
-                        .thenComparingInt(node -> pieceCounts[node.index])
+                        .thenComparingInt(node -> partitionCounts[node.index])
                         .thenComparingDouble(PlannedNode::getDeviation))
                 .ifPresent(receiver -> {
                     countReplica(arc, donor, -1);
@@ -72,7 +72,7 @@ final class HotspotSpreader {
         int rootGain = PlannedNode.compareCounts(rootCounts, donor, receiver);
         if (arc.splitRoot.isEmpty()
                 || rootGain < 0
-                || (rootGain == 0 && PlannedNode.compareCounts(pieceCounts, donor, receiver) <= 0)) {
+                || (rootGain == 0 && PlannedNode.compareCounts(partitionCounts, donor, receiver) <= 0)) {
             return false;
         }
         double rate = rule.getExcessRate(arc.load);
@@ -81,8 +81,8 @@ final class HotspotSpreader {
 
     private int[] getRootCounts(PlannedArc arc) {
         return arc.splitRoot.isEmpty()
-                ? pieceCounts
-                : pieceCountsByRoot.computeIfAbsent(arc.splitRoot.get(), root -> new int[pieceCounts.length]);
+                ? partitionCounts
+                : partitionCountsByRoot.computeIfAbsent(arc.splitRoot.get(), root -> new int[partitionCounts.length]);
     }
 
     private void countReplica(PlannedArc arc, PlannedNode owner, int sign) {
@@ -90,7 +90,7 @@ final class HotspotSpreader {
             excessRates[owner.index] += sign * rule.getExcessRate(arc.load);
         }
         if (arc.splitRoot.isPresent()) {
-            pieceCounts[owner.index] += sign;
+            partitionCounts[owner.index] += sign;
             getRootCounts(arc)[owner.index] += sign;
         }
     }

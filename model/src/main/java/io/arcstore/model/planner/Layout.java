@@ -101,7 +101,7 @@ final class Layout {
     private void addArc(Placement placement, ArcLoad load, double size) {
         boolean isPinned = placement.split() != null
                 || placement.arc().id() == Arc.CONTROLLER_ID
-                || ArcSizes.isPiece(placement.arc())
+                || ArcSizes.isPartition(placement.arc())
                 || writeRule.isHot(load);
         List<PlannedNode> owners = new ArrayList<>();
         placement.getTargetOwners().forEach(ownerId -> owners.add(getNode(ownerId)));

@@ -4,7 +4,7 @@ import io.arcstore.model.Position;
 import java.util.List;
 
 /**
- * Orders to be committed together, in one epoch. No arc has both a move and a split.
+ * Placement operations to be committed together, in one epoch. No arc has both a move and a split.
  *
  * @param movedBytes the logical bytes that {@code moves} copy, counted once for each new replica
  * @param movedDocuments the documents that {@code moves} copy, counted once for each new replica

@@ -11,7 +11,7 @@ import java.util.Optional;
 final class PlannedArc {
     final Placement placement;
     final ArcLoad load;
-    /** The hash of the root of which this arc holds only a piece. */
+    /** The hash of the root of which this arc holds only a partition. */
     final Optional<Long> splitRoot;
     /** The size for balancing, in bytes: see {@link ArcSizes}. */
     final double size;

@@ -18,7 +18,7 @@ final class SplitPlanner {
      */
     private static final double MAX_DENSITY_RATIO = 4;
 
-    private static final int MAX_PIECE_COUNT = 16;
+    private static final int MAX_CHILD_ARC_COUNT = 16;
 
     private SplitPlanner() {}
 
@@ -41,21 +41,21 @@ final class SplitPlanner {
             }
             double width = HashRanges.getWidth(arc.getExtent());
             double divisibleBytes = Math.min((double) arc.getBytes(), MAX_DENSITY_RATIO * width * totalBytes);
-            double pieceCount = Math.max(
+            double childArcCount = Math.max(
                     Math.ceil(divisibleBytes / (double) settings.maxArcBytes()),
                     width * arcCount > MAX_WIDTH_RATIO ? Math.rint(width * arcCount) : 1);
-            if (pieceCount > 1) {
-                requests.add(createRequest(arc, width, (int) Math.min(pieceCount, MAX_PIECE_COUNT)));
+            if (childArcCount > 1) {
+                requests.add(createRequest(arc, width, (int) Math.min(childArcCount, MAX_CHILD_ARC_COUNT)));
             }
         }
         return requests;
     }
 
-    private static Plan.SplitRequest createRequest(PlannedArc arc, double width, int pieceCount) {
+    private static Plan.SplitRequest createRequest(PlannedArc arc, double width, int childArcCount) {
         double start = HashRanges.toFraction(arc.getExtent().interval().start());
         List<Position> boundaries = new ArrayList<>();
-        for (int index = 1; index < pieceCount; index++) {
-            boundaries.add(HashRanges.toBoundary(start + width * index / pieceCount));
+        for (int index = 1; index < childArcCount; index++) {
+            boundaries.add(HashRanges.toBoundary(start + width * index / childArcCount));
         }
         return new Plan.SplitRequest(arc.getId(), boundaries);
     }

@@ -210,13 +210,13 @@ final class ClusterModel {
         return extents;
     }
 
-    /** Replaces an arc by pieces with the same owners and leader, and returns their ids. */
+    /** Replaces an arc by child arcs with the same owners and leader, and returns their ids. */
     List<Long> replaceArc(long arcId, List<Extent> extents) {
         Placement row = placements.get(arcId);
         List<Long> ids = new ArrayList<>();
         for (Extent extent : extents) {
             long id = ids.isEmpty() ? arcId : placements.size();
-            putArc(row.arc().createPiece(id, extent, 1, 2), row.preferredLeader());
+            putArc(row.arc().createChildArc(id, extent, 1, 2), row.preferredLeader());
             ids.add(id);
         }
         return ids;

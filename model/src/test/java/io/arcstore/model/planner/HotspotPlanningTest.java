@@ -27,13 +27,13 @@ class HotspotPlanningTest {
 
     @ParameterizedTest
     @CsvSource({"12,1,4", "24,1,4", "24,3,4", "24,1,7", "24,1,30", "240,3,4"})
-    void noNodeAppliesAThirdOfTheWritesOfASplitRoot(int nodeCount, int zoneCount, int pieceCount) {
+    void noNodeAppliesAThirdOfTheWritesOfASplitRoot(int nodeCount, int zoneCount, int partitionCount) {
         ClusterModel cluster = createCluster(nodeCount, zoneCount);
-        List<Long> pieceIds = addSeller(cluster, pieceCount);
+        List<Long> partitionIds = addSeller(cluster, partitionCount);
 
         cluster.runUntilStable();
 
-        Collection<Double> shares = cluster.sumByNode(id -> pieceIds.contains(id) ? 1.0 / pieceCount : 0)
+        Collection<Double> shares = cluster.sumByNode(id -> partitionIds.contains(id) ? 1.0 / partitionCount : 0)
                 .values();
         assertThat(shares)
                 .allMatch(share -> share < 1.0 / 3)
@@ -44,9 +44,9 @@ class HotspotPlanningTest {
 
     @ParameterizedTest
     @ValueSource(ints = {4, 7, 30})
-    void noisyRatesDoNotMakePiecesOrLeadersOscillate(int pieceCount) {
+    void noisyRatesDoNotMakePartitionsOrLeadersOscillate(int partitionCount) {
         ClusterModel cluster = createCluster(12, 1);
-        addSeller(cluster, pieceCount);
+        addSeller(cluster, partitionCount);
         cluster.runUntilStable();
 
         int lateChangeCount = 0;
@@ -61,13 +61,13 @@ class HotspotPlanningTest {
     }
 
     @Test
-    void leadersOfHotPiecesAreSeparatedWhereReplicasCannotBe() {
+    void leadersOfHotPartitionsAreSeparatedWhereReplicasCannotBe() {
         ClusterModel cluster = createCluster(3, 1);
-        List<Long> pieceIds = addSeller(cluster, 3);
+        List<Long> partitionIds = addSeller(cluster, 3);
 
         cluster.runUntilStable();
 
-        assertThat(pieceIds)
+        assertThat(partitionIds)
                 .extracting(id -> cluster.placements.get(id).preferredLeader())
                 .doesNotHaveDuplicates();
     }
@@ -88,9 +88,9 @@ class HotspotPlanningTest {
         return new ClusterModel(nodeCount, zoneCount).fillArcs(1e9 * nodeCount, OTHER_WRITES_PER_SECOND, 0.1, random);
     }
 
-    /** Cuts one root into equal pieces that start on the same owners, and returns their ids. */
-    private static List<Long> addSeller(ClusterModel cluster, int pieceCount) {
-        List<Position> boundaries = IntStream.range(1, pieceCount)
+    /** Cuts one root into equal partitions that start on the same owners, and returns their ids. */
+    private static List<Long> addSeller(ClusterModel cluster, int partitionCount) {
+        List<Position> boundaries = IntStream.range(1, partitionCount)
                 .mapToObj(index ->
                         PositionCodec.encode(Coordinate.parse("sellers/7/orders/" + index), RootDepths.DEFAULT))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -100,9 +100,9 @@ class HotspotPlanningTest {
         boundaries.add(Position.fromHash(rootHash + 1));
         List<Long> ids = cluster.replaceArc(
                 arc.id(), ClusterModel.divideInterval(arc.extent().interval(), boundaries));
-        List<Long> pieceIds = ids.subList(1, ids.size() - 1);
-        pieceIds.forEach(
-                id -> cluster.loads.put(id, createLoad(4.5e9 / pieceCount, SELLER_WRITES_PER_SECOND / pieceCount)));
-        return pieceIds;
+        List<Long> partitionIds = ids.subList(1, ids.size() - 1);
+        partitionIds.forEach(id ->
+                cluster.loads.put(id, createLoad(4.5e9 / partitionCount, SELLER_WRITES_PER_SECOND / partitionCount)));
+        return partitionIds;
     }
 }

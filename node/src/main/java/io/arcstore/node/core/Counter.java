@@ -6,7 +6,7 @@ public enum Counter {
     READS,
     /** Write requests received on behalf of a client, refused ones included. */
     WRITES,
-    /** Reads for which this node has answered a probe as the witness. */
+    /** Reads for which this node has answered a probe as the confirming voter. */
     READ_CONFIRMATIONS,
     /** Mutations that changed documents on any replica of this node. */
     APPLIED_WRITES,
@@ -17,7 +17,7 @@ public enum Counter {
     CACHE_MISSES,
     /** Reads confirmed without an established leader on this node. */
     LEADERLESS_READS,
-    /** Reads whose witness the client probed. */
+    /** Reads whose confirming voter the client probed. */
     TENTATIVE_READS,
     HEDGED_PROBES,
     REPEATED_PROBES,
@@ -41,7 +41,7 @@ public enum Counter {
     CROSS_ARC_TRANSACTIONS,
     /** Reads that spanned arcs and that this node coordinated. */
     CROSS_ARC_READS,
-    /** Rounds of cross-arc reads that were repeated because a piece changed. */
+    /** Rounds of cross-arc reads that were repeated because a partition changed. */
     CROSS_ARC_READ_CONFLICTS,
     /** Scans of empty intervals that cross-arc reads skipped because of a seal. */
     SEALED_SCANS_SKIPPED,

@@ -73,7 +73,9 @@ public final class PeerCalls {
     private void failCall(long callId, String reason) {
         PendingCall call = pendingCalls.get(callId);
         if (call != null) {
-            complete(callId, Response.Refusal.of(ErrorCode.OUTCOME_UNKNOWN, "node " + call.peerId() + " " + reason));
+            complete(
+                    callId,
+                    Response.ErrorResponse.of(ErrorCode.OUTCOME_UNKNOWN, "node " + call.peerId() + " " + reason));
         }
     }
 

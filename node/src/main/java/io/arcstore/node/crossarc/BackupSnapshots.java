@@ -9,14 +9,14 @@ import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.BoundedScan;
 import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.Refusals;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ErrorResponses;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.BackupRequest.CaptureArc;
 import io.arcstore.protocol.BackupRequest.ReadCapturedArc;
-import io.arcstore.protocol.PieceRequest.ReadPiece;
+import io.arcstore.protocol.PartitionRequest.ReadPartition;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
@@ -46,9 +46,9 @@ final class BackupSnapshots {
             TimeUnit.SECONDS.toNanos(BackupRequest.SNAPSHOT_IDLE_TIMEOUT_SECONDS);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
-    private final Refusals refusals;
-    private final PieceReader pieceReader;
+    private final ReplicaRegistry replicas;
+    private final ErrorResponses errorResponses;
+    private final PartitionReader partitionReader;
     private final ReadMemory memory;
     private final VersionAdvancer versionAdvancer;
     private final Map<Key, Retained> snapshots = new HashMap<>();
@@ -68,13 +68,13 @@ final class BackupSnapshots {
         }
     }
 
-    BackupSnapshots(NodeContext context, ReplicaSet replicas, PieceReader pieceReader, ReadMemory memory) {
+    BackupSnapshots(NodeContext context, ReplicaRegistry replicas, PartitionReader partitionReader, ReadMemory memory) {
         this.memory = memory;
         this.context = context;
         this.replicas = replicas;
-        this.refusals = new Refusals(context, replicas);
+        this.errorResponses = new ErrorResponses(context, replicas);
         this.versionAdvancer = new VersionAdvancer(context, replicas);
-        this.pieceReader = pieceReader;
+        this.partitionReader = partitionReader;
     }
 
     void onRequest(BackupRequest request, ReplyChannel channel, Consumer<Response> responder) {
@@ -90,20 +90,21 @@ final class BackupSnapshots {
         Position start = capture.extent().interval().start();
         ArcReplica replica = replicas.find(arcId);
         if (arcId == Arc.CONTROLLER_ID) {
-            responder.accept(Response.Refusal.of(ErrorCode.INVALID_REQUEST, "arc " + arcId + " holds no documents"));
+            responder.accept(
+                    Response.ErrorResponse.of(ErrorCode.INVALID_REQUEST, "arc " + arcId + " holds no documents"));
         } else if (replica == null) {
-            responder.accept(refusals.createNotOwner(arcId, start, "has no replica of"));
-        } else if (capture.holdNanos() > 0 && !replica.getRaft().isEstablishedLeader()) {
-            responder.accept(refusals.createNotOwner(arcId, start, "does not lead"));
+            responder.accept(errorResponses.createNotOwner(arcId, start, "has no replica of"));
+        } else if (capture.commitPauseNanos() > 0 && !replica.getRaft().isEstablishedLeader()) {
+            responder.accept(errorResponses.createNotOwner(arcId, start, "does not lead"));
         } else if (capture.isRetained() && replica.getIntegrity() != Integrity.INTACT) {
-            responder.accept(refusals.createDamaged(arcId));
+            responder.accept(errorResponses.createDamaged(arcId));
         } else if (capture.isRetained() && snapshots.size() >= MAX_SNAPSHOTS) {
-            responder.accept(refusals.createOverloaded(arcId));
+            responder.accept(errorResponses.createOverloaded(arcId));
         } else {
-            ReadPiece read = new ReadPiece(
-                    arcId, capture.extent(), start, List.of(), capture.snapshotId(), capture.holdNanos(), 0, 0);
-            pieceReader.onRead(read, Entry.ALL_KEYS, ReplyChannel.UNBUFFERED, response -> {
-                if (capture.isRetained() && response instanceof Response.PieceResult result) {
+            ReadPartition read = new ReadPartition(
+                    arcId, capture.extent(), start, List.of(), capture.snapshotId(), capture.commitPauseNanos(), 0, 0);
+            partitionReader.onRead(read, Entry.ALL_KEYS, ReplyChannel.UNBUFFERED, response -> {
+                if (capture.isRetained() && response instanceof Response.PartitionResult result) {
                     retainSnapshot(new Key(arcId, capture.snapshotId(), result.lastVersion()), replica);
                 }
                 responder.accept(response);
@@ -136,7 +137,7 @@ final class BackupSnapshots {
     }
 
     private Response createNotRetained(Key key) {
-        return Response.Refusal.of(
+        return Response.ErrorResponse.of(
                 ErrorCode.NOT_FOUND,
                 "node " + context.nodeId() + " no longer retains the snapshot of arc " + key.arcId());
     }
@@ -156,11 +157,11 @@ final class BackupSnapshots {
 
         void start(Scan scan) {
             List<Scan> scans = ArcScanner.clipScans(List.of(scan), retained.arc);
-            int lane = retained.arc.extent().getLane();
+            int keyPrefix = retained.arc.extent().getKeyPrefix();
             BoundedScan.StoreRead storeRead = (limit, callback) -> {
                 if (isRetained()) {
                     retained.snapshot.read(
-                            DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, lane, scans, limit)),
+                            DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, keyPrefix, scans, limit)),
                             callback);
                 } else {
                     callback.accept(Optional.empty());
@@ -177,7 +178,7 @@ final class BackupSnapshots {
 
         @Override
         public void onRefused(ErrorCode code, String reason) {
-            responder.accept(refusals.createOverloaded(key.arcId()));
+            responder.accept(errorResponses.createOverloaded(key.arcId()));
         }
 
         /** A refusal would make the client copy the whole snapshot again. */
@@ -188,16 +189,16 @@ final class BackupSnapshots {
 
         @Override
         public void onUnreadable() {
-            Response refusal = isRetained() ? refusals.createDamaged(key.arcId()) : createNotRetained(key);
+            Response errorResponse = isRetained() ? errorResponses.createDamaged(key.arcId()) : createNotRetained(key);
             releaseSnapshot(key, retained);
-            responder.accept(refusal);
+            responder.accept(errorResponse);
         }
 
         private void sendResults(Scan scan, List<ScanResult> results) {
             if (scan.limit() > 0 && !results.getFirst().hasMore()) {
                 releaseSnapshot(key, retained);
             }
-            responder.accept(new Response.PieceResult(key.lastVersion(), List.of(context.nodeId()), results, null));
+            responder.accept(new Response.PartitionResult(key.lastVersion(), List.of(context.nodeId()), results, null));
         }
 
         private boolean isRetained() {

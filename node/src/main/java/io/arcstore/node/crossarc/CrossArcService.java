@@ -7,12 +7,12 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.Command;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -20,32 +20,32 @@ import io.arcstore.protocol.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The entry points of this package: one node's parts as coordinator and as piece. */
+/** The entry points of this package: one node's parts as coordinator and as partition. */
 public final class CrossArcService {
-    private final PieceRouter router;
-    private final PieceReader pieceReader;
+    private final PartitionRouter router;
+    private final PartitionReader partitionReader;
     private final BackupSnapshots backupSnapshots;
     private final Participant participant;
     private final Unsealer unsealer;
     private final ReadCoordinator reads;
     private final TransactionCoordinator transactions;
 
-    public CrossArcService(NodeContext context, ReplicaSet replicas, ReadConfirmer confirmer, ArcScanner scanner) {
-        router = new PieceRouter(context);
-        pieceReader = new PieceReader(context, replicas, confirmer, scanner);
-        backupSnapshots = new BackupSnapshots(context, replicas, pieceReader, scanner.getMemory());
+    public CrossArcService(NodeContext context, ReplicaRegistry replicas, ReadConfirmer confirmer, ArcScanner scanner) {
+        router = new PartitionRouter(context);
+        partitionReader = new PartitionReader(context, replicas, confirmer, scanner);
+        backupSnapshots = new BackupSnapshots(context, replicas, partitionReader, scanner.getMemory());
         participant = new Participant(context, replicas);
         unsealer = new Unsealer(context, replicas, router, participant);
         reads = new ReadCoordinator(context, replicas, confirmer, router, scanner.getMemory());
         transactions = new TransactionCoordinator(context, replicas, router);
     }
 
-    /** Serves a client's read that spans the pieces of its root. */
+    /** Serves a client's read that spans the partitions of its root. */
     public void coordinateRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder) {
         reads.onRead(read, channel, responder);
     }
 
-    /** Starts to remove the seals of a piece that this node leads, for a put at {@code position}. */
+    /** Starts to remove the seals of a partition that this node leads, for a put at {@code position}. */
     public void requestUnsealing(long arcId, Position root, Position position) {
         unsealer.requestUnsealing(arcId, root, position);
     }
@@ -54,31 +54,35 @@ public final class CrossArcService {
         backupSnapshots.onRequest(request, channel, responder);
     }
 
-    public void onPieceRequest(PieceRequest request, ReplyChannel channel, Consumer<Response> responder) {
+    public void onPartitionRequest(PartitionRequest request, ReplyChannel channel, Consumer<Response> responder) {
         switch (request) {
-            case PieceRequest.ReadPiece read ->
-                pieceReader.onRead(read, read.root().getRootHash(), channel, responder);
-            case PieceRequest.ReadSinglePiece(
+            case PartitionRequest.ReadPartition read ->
+                partitionReader.onRead(read, read.root().getRootHash(), channel, responder);
+            case PartitionRequest.ReadSinglePartition(
                     long arcId,
                     Extent extent,
                     Position root,
                     List<Scan> scans,
                     long stopBytes,
                     long maxBytes) ->
-                pieceReader.onRead(
-                        new PieceRequest.ReadPiece(arcId, extent, root, scans, 0, 0, stopBytes, maxBytes),
+                partitionReader.onRead(
+                        new PartitionRequest.ReadPartition(arcId, extent, root, scans, 0, 0, stopBytes, maxBytes),
                         root.getRootHash(),
                         channel,
                         responder);
-            case PieceRequest.PreparePiece(long arcId, Extent extent, TransactionId id, List<List<Mutation>> writes) ->
+            case PartitionRequest.PrepareParticipant(
+                    long arcId,
+                    Extent extent,
+                    TransactionId id,
+                    List<List<Mutation>> writes) ->
                 participant.proposeStep(
                         arcId, id.root(), request, new Command.PrepareTransaction(id, extent, writes), responder);
-            case PieceRequest.FinishPiece(long arcId, Extent extent, TransactionId id, Decision decision) ->
+            case PartitionRequest.FinishParticipant(long arcId, Extent extent, TransactionId id, Decision decision) ->
                 participant.proposeStep(
                         arcId, id.root(), request, new Command.FinishTransaction(id, extent, decision), responder);
-            case PieceRequest.SealPiece(long arcId, Extent extent, Position root, Interval interval) ->
+            case PartitionRequest.SealPartition(long arcId, Extent extent, Position root, Interval interval) ->
                 participant.proposeStep(arcId, root, request, new Command.SealInterval(extent, interval), responder);
-            case PieceRequest.UnsealPiece unseal -> unsealer.onRequest(unseal, responder);
+            case PartitionRequest.UnsealPartition unseal -> unsealer.onRequest(unseal, responder);
         }
     }
 

@@ -7,7 +7,7 @@ import io.arcstore.model.Position;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Seals;
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.Scheduler;
@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A coordinator's cache of the scans that found nothing in a piece. It asks the piece to seal an interval that stays
+ * A coordinator's cache of the scans that found nothing in a partition. It asks the partition to seal an interval that stays
  * empty, after which reads skip it; see {@link Seals}.
  */
 final class EmptyIntervals {
@@ -31,14 +31,15 @@ final class EmptyIntervals {
     private static final long MAX_SEAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Scheduler scheduler;
-    private final PieceRouter router;
-    private final SequencedMap<PieceInterval, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private final PartitionRouter router;
+    private final SequencedMap<PartitionInterval, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
-    /** The part of a scan that lies in one piece. */
-    record PieceInterval(Extent extent, Interval interval) {
-        static PieceInterval of(Arc piece, Scan scan) {
-            return new PieceInterval(
-                    piece.extent(), scan.interval().intersect(piece.extent().interval()));
+    /** The part of a scan that lies in one partition. */
+    record PartitionInterval(Extent extent, Interval interval) {
+        static PartitionInterval of(Arc partition, Scan scan) {
+            return new PartitionInterval(
+                    partition.extent(),
+                    scan.interval().intersect(partition.extent().interval()));
         }
     }
 
@@ -50,29 +51,29 @@ final class EmptyIntervals {
         Long sealIndex;
     }
 
-    EmptyIntervals(Scheduler scheduler, PieceRouter router) {
+    EmptyIntervals(Scheduler scheduler, PartitionRouter router) {
         this.scheduler = scheduler;
         this.router = router;
     }
 
-    boolean wasEmpty(PieceInterval key) {
+    boolean wasEmpty(PartitionInterval key) {
         return entries.containsKey(key);
     }
 
-    /** Returns null if no seal is known. Otherwise the seal holds until the home arc decides a transaction above this index. */
+    /** Returns null if no seal is known. Otherwise the seal holds until the coordinator arc decides a transaction above this index. */
     @Nullable
-    Long findSealIndex(PieceInterval key) {
+    Long findSealIndex(PartitionInterval key) {
         Entry entry = entries.get(key);
         return entry == null ? null : entry.sealIndex;
     }
 
-    /** Records an empty scan, and requests a seal when that is due. {@code home} is the local replica of the home arc. */
-    void addEmptyScan(ArcReplica home, Position root, long pieceId, PieceInterval key) {
+    /** Records an empty scan, and requests a seal when that is due. {@code coordinatorArc} is the local replica of the coordinator arc. */
+    void addEmptyScan(ArcReplica coordinatorArc, Position root, long partitionId, PartitionInterval key) {
         Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
         if (entries.size() > MAX_ENTRIES) {
             entries.pollFirstEntry();
         }
-        ArcStateMachine machine = home.findMachine();
+        ArcStateMachine machine = coordinatorArc.findMachine();
         if (scheduler.getNanos() - entry.nextRequestNanos < 0
                 || key.extent().contains(root)
                 || machine == null
@@ -82,23 +83,23 @@ final class EmptyIntervals {
         entry.delayNanos = Math.min(2 * entry.delayNanos, MAX_SEAL_DELAY_NANOS);
         entry.nextRequestNanos = scheduler.getNanos() + entry.delayNanos;
         // The transaction that removes the seal prepares after the seal, so it is decided after this moment.
-        long homeIndex = machine.getAppliedIndex();
-        PieceRequest request = new PieceRequest.SealPiece(pieceId, key.extent(), root, key.interval());
-        router.callPieces(root, List.of(request), responses -> {
+        long coordinatorIndex = machine.getAppliedIndex();
+        PartitionRequest request = new PartitionRequest.SealPartition(partitionId, key.extent(), root, key.interval());
+        router.callPartitions(root, List.of(request), responses -> {
             if (responses.getFirst() instanceof Response.Done) {
-                entry.sealIndex = homeIndex;
+                entry.sealIndex = coordinatorIndex;
             }
         });
     }
 
-    void removeSeal(PieceInterval key) {
+    void removeSeal(PartitionInterval key) {
         Entry entry = entries.get(key);
         if (entry != null) {
             entry.sealIndex = null;
         }
     }
 
-    void removeInterval(PieceInterval key) {
+    void removeInterval(PartitionInterval key) {
         entries.remove(key);
     }
 }

@@ -5,13 +5,13 @@ import io.arcstore.model.Extent;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.Refusals;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ErrorResponses;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.TransactionId;
 import java.util.HashMap;
@@ -21,14 +21,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Proposes the steps of a transaction to the log of one piece. */
+/** Proposes the steps of a transaction to the log of one participant. */
 final class Participant {
     /** Shorter than the timeout of the coordinator's call. */
     private static final long VOTE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
-    private final Refusals refusals;
+    private final ReplicaRegistry replicas;
+    private final ErrorResponses errorResponses;
 
     /** The prepares that are in a log but not applied. The coordinator repeats them, and each can have 16 MiB. */
     private final Map<PrepareKey, PendingPrepare> pendingPrepares = new HashMap<>();
@@ -40,16 +40,17 @@ final class Participant {
         Outcome outcome;
     }
 
-    Participant(NodeContext context, ReplicaSet replicas) {
+    Participant(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
-        this.refusals = new Refusals(context, replicas);
+        this.errorResponses = new ErrorResponses(context, replicas);
     }
 
-    void proposeStep(long arcId, Position root, PieceRequest request, Command command, Consumer<Response> responder) {
+    void proposeStep(
+            long arcId, Position root, PartitionRequest request, Command command, Consumer<Response> responder) {
         ArcReplica replica = replicas.find(arcId);
         if (replica == null || !replica.getRaft().canPropose()) {
-            refusals.relayOrRefuse(arcId, root, request, responder);
+            errorResponses.relayOrRefuse(arcId, root, request, responder);
             return;
         }
         if (command instanceof Command.PrepareTransaction prepare) {
@@ -66,12 +67,12 @@ final class Participant {
         if (prepared != null
                 && prepared.id().equals(key.id())
                 && machine.getArc().extent().equals(key.extent())) {
-            responder.accept(new Response.VoteResult(prepared.vote()));
+            responder.accept(new Response.PrepareResponse(prepared.prepareResult()));
         } else if (prepare.writes().isEmpty() && !pendingPrepares.containsKey(key)) {
-            responder.accept(
-                    Response.Refusal.of(ErrorCode.NOT_FOUND, "the leader of arc " + key.arcId() + " has changed"));
+            responder.accept(Response.ErrorResponse.of(
+                    ErrorCode.NOT_FOUND, "the leader of arc " + key.arcId() + " has changed"));
         } else if (prepare.writes().stream().anyMatch(machine.getDamage()::preventsApplying)) {
-            responder.accept(refusals.createDamaged(key.arcId()));
+            responder.accept(errorResponses.createDamaged(key.arcId()));
         } else {
             PendingPrepare pending = proposeUnlessPending(replica, key, prepare);
             // The callback must not retain the mutations.
@@ -99,7 +100,7 @@ final class Participant {
         return created;
     }
 
-    /** Without a vote, {@link Response.Done} tells the coordinator that the piece is evaluating, and so worth waiting for. */
+    /** Without a vote, {@link Response.Done} tells the coordinator that the participant is evaluating, and so worth waiting for. */
     private static Outcome describeDelay(ArcReplica replica) {
         return replica.isApplyingLargeEntry()
                 ? new Outcome.Completed()
@@ -108,9 +109,9 @@ final class Participant {
 
     private Response toResponse(long arcId, Position root, Outcome outcome) {
         return switch (outcome) {
-            case Outcome.Voted voted -> new Response.VoteResult(voted.vote());
+            case Outcome.Voted voted -> new Response.PrepareResponse(voted.prepareResult());
             case Outcome.Completed completed -> new Response.Done();
-            case Outcome.Refused refused -> refusals.create(arcId, root, refused);
+            case Outcome.Refused refused -> errorResponses.create(arcId, root, refused);
             default ->
                 throw new IllegalStateException("a transaction step on arc " + arcId + " has the outcome " + outcome);
         };

@@ -5,11 +5,11 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
-import io.arcstore.node.crossarc.EmptyIntervals.PieceInterval;
+import io.arcstore.node.crossarc.EmptyIntervals.PartitionInterval;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.store.ScanExecutor;
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
@@ -25,80 +25,81 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * One attempt to read a snapshot across pieces: it reads the pieces that it needs, then asks each of them again for the
- * version of its last write. If none has changed, all pieces held what they returned at the moment between the two
- * phases. A transaction cannot be half visible at that moment, because a piece that it has locked does not answer.
- * Sealed intervals are skipped, and the second phase confirms with the home arc that they were still sealed.
+ * One attempt to read a snapshot across partitions: it reads the partitions that it needs, then asks each of them again for the
+ * version of its last write. If none has changed, all partitions held what they returned at the moment between the two
+ * phases. A transaction cannot be half visible at that moment, because a partition that it has locked does not answer.
+ * Sealed intervals are skipped, and the second phase confirms with the coordinator arc that they were still sealed.
  *
- * <p>The pieces of a step are read in parallel, each with an equal share of the unused reservation. With
+ * <p>The partitions of a step are read in parallel, each with an equal share of the unused reservation. With
  * {@link #SEQUENTIAL_BYTES} they are read one at a time instead, and the documents beyond the reply are discarded after each,
- * so the memory does not depend on the number of pieces or scans.
+ * so the memory does not depend on the number of partitions or scans.
  */
 final class ReadAttempt {
-    /** One full reply, and the answer of one more piece. */
+    /** One full reply, and the answer of one more partition. */
     static final long SEQUENTIAL_BYTES = 2 * ScanLimit.FULL_REPLY.maxBytes();
 
     private final NodeContext context;
-    private final PieceRouter router;
+    private final PartitionRouter router;
     private final ReadConfirmer confirmer;
     private final EmptyIntervals emptyIntervals;
-    private final ArcReplica home;
+    private final ArcReplica coordinatorArc;
     private final Position root;
-    private final long holdId;
-    private final long holdNanos;
+    private final long commitPauseId;
+    private final long commitPauseNanos;
     private final long reservedBytes;
     private final Consumer<Response> callback;
     private final List<ScanMerger> mergers = new ArrayList<>();
     private final Map<Arc, Long> lastVersions = new LinkedHashMap<>();
-    private final Map<PieceInterval, Long> sealIndexes = new LinkedHashMap<>();
+    private final Map<PartitionInterval, Long> sealIndexes = new LinkedHashMap<>();
     private final Set<String> nodes = new LinkedHashSet<>();
     private long receivedBytes;
     private int pendingCheckCount;
     private boolean hasStaleSeal;
 
-    /** Whether the only request so far is a linearizable read of one piece, which needs no validation. */
-    private boolean isSinglePiece;
+    /** Whether the only request so far is a linearizable read of one partition, which needs no validation. */
+    private boolean isSinglePartition;
 
     /** The objects that all attempts of a node share. */
-    record Services(NodeContext context, PieceRouter router, ReadConfirmer confirmer, EmptyIntervals emptyIntervals) {}
+    record Services(
+            NodeContext context, PartitionRouter router, ReadConfirmer confirmer, EmptyIntervals emptyIntervals) {}
 
-    /** {@code callback} gets a result or a refusal, which is STALE_EPOCH if a piece has changed, and TOO_LARGE if {@code reservedBytes} is too little. */
+    /** {@code callback} gets a result or a refusal, which is STALE_EPOCH if a partition has changed, and TOO_LARGE if {@code reservedBytes} is too little. */
     ReadAttempt(
             Services services,
-            ArcReplica home,
+            ArcReplica coordinatorArc,
             Position root,
-            long holdNanos,
+            long commitPauseNanos,
             long reservedBytes,
             Consumer<Response> callback) {
         this.context = services.context();
         this.router = services.router();
         this.confirmer = services.confirmer();
         this.emptyIntervals = services.emptyIntervals();
-        this.home = home;
+        this.coordinatorArc = coordinatorArc;
         this.root = root;
-        this.holdId = context.random().nextLong();
-        this.holdNanos = holdNanos;
+        this.commitPauseId = context.random().nextLong();
+        this.commitPauseNanos = commitPauseNanos;
         this.reservedBytes = reservedBytes;
         this.callback = callback;
     }
 
-    /** With {@code expectsSinglePiece}, a first step that has only one piece takes no commit hold. */
-    void start(List<Scan> scans, List<Arc> pieces, boolean expectsSinglePiece) {
-        isSinglePiece = expectsSinglePiece;
+    /** With {@code expectsSinglePartition}, a first step that has only one partition takes no commit pause. */
+    void start(List<Scan> scans, List<Arc> partitions, boolean expectsSinglePartition) {
+        isSinglePartition = expectsSinglePartition;
         nodes.add(context.nodeId());
-        scans.forEach(scan -> mergers.add(new ScanMerger(scan, pieces)));
-        readNextPieces();
+        scans.forEach(scan -> mergers.add(new ScanMerger(scan, partitions)));
+        readNextPartitions();
     }
 
-    private void readNextPieces() {
+    private void readNextPartitions() {
         Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
         for (ScanMerger merger : mergers) {
-            for (Arc piece : takePiecesToScan(merger)) {
-                readers.computeIfAbsent(piece, ignored -> new ArrayList<>()).add(merger);
+            for (Arc partition : takePartitionsToScan(merger)) {
+                readers.computeIfAbsent(partition, ignored -> new ArrayList<>()).add(merger);
             }
         }
-        isSinglePiece &= sealIndexes.isEmpty() && lastVersions.size() + readers.size() == 1;
-        if (readers.isEmpty() && isSinglePiece) {
+        isSinglePartition &= sealIndexes.isEmpty() && lastVersions.size() + readers.size() == 1;
+        if (readers.isEmpty() && isSinglePartition) {
             sendResult();
         } else if (readers.isEmpty()) {
             startValidation();
@@ -106,65 +107,65 @@ final class ReadAttempt {
             readSequentially(readers.entrySet().iterator());
         } else {
             long shareBytes = Math.max(0, reservedBytes - receivedBytes) / readers.size();
-            readPieces(
+            readPartitions(
                     readers,
                     new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), shareBytes),
-                    holdNanos,
-                    this::readNextPieces);
+                    commitPauseNanos,
+                    this::readNextPartitions);
         }
     }
 
     private void readSequentially(Iterator<Map.Entry<Arc, List<ScanMerger>>> readers) {
         while (readers.hasNext()) {
             Map.Entry<Arc, List<ScanMerger>> next = readers.next();
-            Arc piece = next.getKey();
+            Arc partition = next.getKey();
             long stopBytes = 0;
-            List<ScanMerger> pieceMergers = new ArrayList<>();
+            List<ScanMerger> partitionMergers = new ArrayList<>();
             long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
             for (ScanMerger merger : mergers) {
                 long mergerBytes = merger.trimDocuments(remainingBytes);
-                if (next.getValue().contains(merger) && !merger.endsBefore(piece)) {
-                    pieceMergers.add(merger);
-                    stopBytes = Math.max(stopBytes, remainingBytes - merger.sumBytesBefore(piece));
+                if (next.getValue().contains(merger) && !merger.endsBefore(partition)) {
+                    partitionMergers.add(merger);
+                    stopBytes = Math.max(stopBytes, remainingBytes - merger.sumBytesBefore(partition));
                 }
                 remainingBytes -= mergerBytes;
             }
-            if (!pieceMergers.isEmpty()) {
-                readPieces(
-                        Map.of(piece, pieceMergers),
+            if (!partitionMergers.isEmpty()) {
+                readPartitions(
+                        Map.of(partition, partitionMergers),
                         ScanLimit.stopAfter(stopBytes),
-                        holdNanos,
+                        commitPauseNanos,
                         () -> readSequentially(readers));
                 return;
             }
         }
-        readNextPieces();
+        readNextPartitions();
     }
 
-    private List<Arc> takePiecesToScan(ScanMerger merger) {
-        List<Arc> pieces = new ArrayList<>();
-        for (Arc piece :
-                merger.takeNextPieces(next -> emptyIntervals.wasEmpty(PieceInterval.of(next, merger.getScan())))) {
-            PieceInterval key = PieceInterval.of(piece, merger.getScan());
+    private List<Arc> takePartitionsToScan(ScanMerger merger) {
+        List<Arc> partitions = new ArrayList<>();
+        for (Arc partition : merger.takeNextPartitions(
+                next -> emptyIntervals.wasEmpty(PartitionInterval.of(next, merger.getScan())))) {
+            PartitionInterval key = PartitionInterval.of(partition, merger.getScan());
             Long sealIndex = emptyIntervals.findSealIndex(key);
             if (sealIndex == null) {
-                pieces.add(piece);
+                partitions.add(partition);
             } else {
                 sealIndexes.merge(key, sealIndex, Math::min);
             }
         }
-        return pieces;
+        return partitions;
     }
 
     private void startValidation() {
         pendingCheckCount = sealIndexes.isEmpty() ? 1 : 2;
         Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
-        lastVersions.keySet().forEach(piece -> readers.put(piece, List.of()));
-        readPieces(readers, ScanLimit.FULL_REPLY, 0, this::completeCheck);
+        lastVersions.keySet().forEach(partition -> readers.put(partition, List.of()));
+        readPartitions(readers, ScanLimit.FULL_REPLY, 0, this::completeCheck);
         if (!sealIndexes.isEmpty()) {
             long deadlineNanos = context.getNanos() + ReadConfirmer.TIMEOUT_NANOS;
             confirmer.confirm(new SealCheck(
-                    home, root, Collections.min(sealIndexes.values()), deadlineNanos, this::onSealsChecked));
+                    coordinatorArc, root, Collections.min(sealIndexes.values()), deadlineNanos, this::onSealsChecked));
         }
     }
 
@@ -182,7 +183,7 @@ final class ReadAttempt {
             return;
         }
         if (hasStaleSeal) {
-            reportConflict("the seals of the empty pieces could not be confirmed");
+            reportConflict("the seals of the empty partitions could not be confirmed");
         } else {
             sendResult();
         }
@@ -190,30 +191,36 @@ final class ReadAttempt {
 
     private void reportConflict(String message) {
         context.counters().increment(Counter.CROSS_ARC_READ_CONFLICTS);
-        callback.accept(Response.Refusal.of(ErrorCode.STALE_EPOCH, message));
+        callback.accept(Response.ErrorResponse.of(ErrorCode.STALE_EPOCH, message));
     }
 
-    private void readPieces(
-            Map<Arc, List<ScanMerger>> readers, ScanLimit limit, long requestedHoldNanos, Runnable onUnchanged) {
-        List<PieceRequest> requests = new ArrayList<>();
-        readers.forEach((piece, pieceMergers) -> {
-            List<Scan> scans =
-                    pieceMergers.stream().map(merger -> merger.clipScan(piece)).toList();
+    private void readPartitions(
+            Map<Arc, List<ScanMerger>> readers, ScanLimit limit, long requestedPauseNanos, Runnable onUnchanged) {
+        List<PartitionRequest> requests = new ArrayList<>();
+        readers.forEach((partition, partitionMergers) -> {
+            List<Scan> scans = partitionMergers.stream()
+                    .map(merger -> merger.clipScan(partition))
+                    .toList();
             requests.add(
-                    isSinglePiece
-                            ? new PieceRequest.ReadSinglePiece(
-                                    piece.id(), piece.extent(), root, scans, limit.stopBytes(), limit.maxBytes())
-                            : new PieceRequest.ReadPiece(
-                                    piece.id(),
-                                    piece.extent(),
+                    isSinglePartition
+                            ? new PartitionRequest.ReadSinglePartition(
+                                    partition.id(),
+                                    partition.extent(),
                                     root,
                                     scans,
-                                    holdId,
-                                    requestedHoldNanos,
+                                    limit.stopBytes(),
+                                    limit.maxBytes())
+                            : new PartitionRequest.ReadPartition(
+                                    partition.id(),
+                                    partition.extent(),
+                                    root,
+                                    scans,
+                                    commitPauseId,
+                                    requestedPauseNanos,
                                     limit.stopBytes(),
                                     limit.maxBytes()));
         });
-        router.callPieces(root, requests, responses -> {
+        router.callPartitions(root, requests, responses -> {
             Iterator<Response> iterator = responses.iterator();
             for (Map.Entry<Arc, List<ScanMerger>> entry : readers.entrySet()) {
                 if (!acceptResponse(entry.getKey(), entry.getValue(), iterator.next())) {
@@ -225,23 +232,24 @@ final class ReadAttempt {
     }
 
     /** Returns false if the response has ended the attempt. */
-    private boolean acceptResponse(Arc piece, List<ScanMerger> pieceMergers, Response response) {
-        if (!(response instanceof Response.PieceResult result)) {
+    private boolean acceptResponse(Arc partition, List<ScanMerger> partitionMergers, Response response) {
+        if (!(response instanceof Response.PartitionResult result)) {
             callback.accept(response);
             return false;
         }
-        if (lastVersions.computeIfAbsent(piece, ignored -> result.lastVersion()) != result.lastVersion()) {
-            reportConflict("arc " + piece.id() + " changed during the read");
+        if (lastVersions.computeIfAbsent(partition, ignored -> result.lastVersion()) != result.lastVersion()) {
+            reportConflict("arc " + partition.id() + " changed during the read");
             return false;
         }
         nodes.addAll(result.nodes());
         receivedBytes += ScanExecutor.sumReplyBytes(result.results());
-        for (int index = 0; index < pieceMergers.size(); index++) {
+        for (int index = 0; index < partitionMergers.size(); index++) {
             ScanResult scanResult = result.results().get(index);
-            pieceMergers.get(index).addResult(piece, scanResult);
-            PieceInterval key = PieceInterval.of(piece, pieceMergers.get(index).getScan());
+            partitionMergers.get(index).addResult(partition, scanResult);
+            PartitionInterval key =
+                    PartitionInterval.of(partition, partitionMergers.get(index).getScan());
             if (scanResult.documents().isEmpty() && !scanResult.hasMore()) {
-                emptyIntervals.addEmptyScan(home, root, piece.id(), key);
+                emptyIntervals.addEmptyScan(coordinatorArc, root, partition.id(), key);
             } else {
                 emptyIntervals.removeInterval(key);
             }

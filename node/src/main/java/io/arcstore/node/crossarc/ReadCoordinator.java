@@ -7,7 +7,7 @@ import io.arcstore.node.crossarc.ReadRound.Query;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadMemory;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -19,19 +19,19 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Serves reads that span pieces. Equal reads that arrive during a {@link ReadRound} share the next one, so the load that a
- * popular page puts on the pieces is bounded.
+ * Serves reads that span partitions. Equal reads that arrive during a {@link ReadRound} share the next one, so the load that a
+ * popular page puts on the partitions is bounded.
  */
 final class ReadCoordinator {
     private static final int MAX_ROUNDS = 2048;
     private static final int MAX_WAITING_READS = 2048;
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final ReadAttempt.Services services;
     private final ReadMemory roundMemory;
     private final ReadMemory scanMemory;
-    private final HoldPolicy holdPolicy = new HoldPolicy();
+    private final CommitPausePolicy commitPausePolicy = new CommitPausePolicy();
 
     /** For each query with a round in progress, the reads that wait for the next round. */
     private final Map<Query, List<Reader>> waitingReaders = new HashMap<>();
@@ -40,9 +40,9 @@ final class ReadCoordinator {
 
     ReadCoordinator(
             NodeContext context,
-            ReplicaSet replicas,
+            ReplicaRegistry replicas,
             ReadConfirmer confirmer,
-            PieceRouter router,
+            PartitionRouter router,
             ReadMemory scanMemory) {
         this.context = context;
         this.replicas = replicas;
@@ -59,7 +59,7 @@ final class ReadCoordinator {
         List<Reader> waiting = waitingReaders.get(query);
         if (waiting == null ? waitingReaders.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
             context.counters().increment(Counter.OVERLOAD_REFUSALS);
-            responder.accept(Response.Refusal.of(
+            responder.accept(Response.ErrorResponse.of(
                     ErrorCode.OVERLOADED, "node " + context.nodeId() + " coordinates too many reads across arcs"));
         } else if (waiting == null) {
             startRound(query, List.of(new Reader(channel, responder)));
@@ -72,7 +72,7 @@ final class ReadCoordinator {
         List<Reader> waiting = new ArrayList<>();
         waitingReaders.put(query, waiting);
         ReplyChannel channel = readers.size() == 1 ? readers.getFirst().channel() : ReplyChannel.UNBUFFERED;
-        new ReadRound(services, roundMemory, holdPolicy, query, channel, (response, releaseAction) -> {
+        new ReadRound(services, roundMemory, commitPausePolicy, query, channel, (response, releaseAction) -> {
                     waitingReaders.remove(query);
                     if (!waiting.isEmpty()) {
                         startRound(query, waiting);

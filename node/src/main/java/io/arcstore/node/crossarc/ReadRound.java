@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
- * Repeats a {@link ReadAttempt} until one validates: with longer commit holds after a conflict, and with a larger
- * reservation after a result that did not fit. It holds no commits and no reservation while it waits for memory.
+ * Repeats a {@link ReadAttempt} until one validates: with longer commit pauses after a conflict, and with a larger
+ * reservation after a result that did not fit. It pauses no commits and holds no reservation while it waits for memory.
  */
 final class ReadRound implements ReadMemory.Requester {
     private static final int MAX_ATTEMPTS = 8;
@@ -25,7 +25,7 @@ final class ReadRound implements ReadMemory.Requester {
     private final ReadAttempt.Services services;
     private final NodeContext context;
     private final ReadMemory memory;
-    private final HoldPolicy holdPolicy;
+    private final CommitPausePolicy commitPausePolicy;
     private final Query query;
     private final ReplyChannel channel;
     private final BiConsumer<Response, Runnable> callback;
@@ -33,9 +33,10 @@ final class ReadRound implements ReadMemory.Requester {
     private Runnable releaseAction = () -> {};
     private int attemptIndex;
 
-    record Query(ArcReplica home, Position root, List<Scan> scans) {
+    record Query(ArcReplica coordinatorArc, Position root, List<Scan> scans) {
         Response createRefusal(String nodeId, ErrorCode code, String reason) {
-            return Response.Refusal.of(code, "node " + nodeId + " " + reason + " arc " + home.getArcId());
+            return Response.ErrorResponse.of(
+                    code, "node " + nodeId + " " + reason + " arc " + coordinatorArc.getArcId());
         }
     }
 
@@ -43,14 +44,14 @@ final class ReadRound implements ReadMemory.Requester {
     ReadRound(
             ReadAttempt.Services services,
             ReadMemory memory,
-            HoldPolicy holdPolicy,
+            CommitPausePolicy commitPausePolicy,
             Query query,
             ReplyChannel channel,
             BiConsumer<Response, Runnable> callback) {
         this.services = services;
         this.context = services.context();
         this.memory = memory;
-        this.holdPolicy = holdPolicy;
+        this.commitPausePolicy = commitPausePolicy;
         this.query = query;
         this.channel = channel;
         this.callback = callback;
@@ -84,50 +85,50 @@ final class ReadRound implements ReadMemory.Requester {
         if (attemptIndex == MAX_ATTEMPTS) {
             refuseRead(
                     ErrorCode.UNAVAILABLE,
-                    "the pieces of the root changed during " + MAX_ATTEMPTS + " attempts to read them");
+                    "the partitions of the root changed during " + MAX_ATTEMPTS + " attempts to read them");
             return;
         }
-        List<Arc> pieces = services.router().findPieces(query.root());
-        if (pieces == null) {
+        List<Arc> partitions = services.router().findPartitions(query.root());
+        if (partitions == null) {
             attemptIndex++;
             context.scheduler().schedule(LAYOUT_RETRY_NANOS, this::startAttempt);
             return;
         }
         long startNanos = context.getNanos();
         boolean isSequential = reservedBytes == ReadAttempt.SEQUENTIAL_BYTES;
-        // A long scan would hold commits for long, so it first tries without a hold.
-        boolean expectsSinglePiece = attemptIndex == 0 && ArcScanner.isOneLongScan(query.scans());
+        // A long scan would pause commits for long, so it first tries without a commit pause.
+        boolean expectsSinglePartition = attemptIndex == 0 && ArcScanner.isOneLongScan(query.scans());
         new ReadAttempt(
                         services,
-                        query.home(),
+                        query.coordinatorArc(),
                         query.root(),
-                        holdPolicy.getHoldNanos(attemptIndex, isSequential),
+                        commitPausePolicy.getPauseNanos(attemptIndex, isSequential),
                         reservedBytes,
                         response -> {
                             if (!isSequential) {
-                                holdPolicy.recordAttempt(context.getNanos() - startNanos);
+                                commitPausePolicy.recordAttempt(context.getNanos() - startNanos);
                             }
                             onResponse(response);
                         })
-                .start(query.scans(), pieces, expectsSinglePiece);
+                .start(query.scans(), partitions, expectsSinglePartition);
     }
 
     private void onResponse(Response response) {
-        if (!(response instanceof Response.Refusal refusal)) {
+        if (!(response instanceof Response.ErrorResponse errorResponse)) {
             callback.accept(response, releaseAction);
-        } else if (refusal.code() == ErrorCode.STALE_EPOCH) {
+        } else if (errorResponse.code() == ErrorCode.STALE_EPOCH) {
             attemptIndex++;
             context.scheduler().defer(this::startAttempt);
-        } else if (refusal.code() == ErrorCode.TOO_LARGE && reservedBytes < ReadAttempt.SEQUENTIAL_BYTES) {
+        } else if (errorResponse.code() == ErrorCode.TOO_LARGE && reservedBytes < ReadAttempt.SEQUENTIAL_BYTES) {
             reserveAndAttempt(
                     reservedBytes < memory.getMediumBytes() ? memory.getMediumBytes() : ReadAttempt.SEQUENTIAL_BYTES);
         } else {
-            // The hints of a piece would mislead the client about the home arc.
-            refuseRead(refusal.code(), refusal.message());
+            // The hints of a partition would mislead the client about the coordinator arc.
+            refuseRead(errorResponse.code(), errorResponse.message());
         }
     }
 
     private void refuseRead(ErrorCode code, String message) {
-        callback.accept(Response.Refusal.of(code, message), releaseAction);
+        callback.accept(Response.ErrorResponse.of(code, message), releaseAction);
     }
 }

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the results of one scan over the pieces of a root, and asks for only as many pieces as its limit needs. */
+/** Merges the results of one scan over the partitions of a root, and asks for only as many partitions as its limit needs. */
 final class ScanMerger {
     /** A stripe is asked for its expected share of the limit, plus this many standard deviations. */
     private static final int SHARE_DEVIATIONS = 4;
@@ -27,48 +27,49 @@ final class ScanMerger {
     private final Comparator<Position> order;
 
     /** In the order in which the scan enters them. */
-    private final List<Arc> unreadPieces;
+    private final List<Arc> unreadPartitions;
 
     /** The rest of the scan of each stripe that has more than the share that it was asked for. */
     private final Map<Long, Scan> remainders = new HashMap<>();
 
     private final List<StoredDocument> documents = new ArrayList<>();
 
-    /** The earliest point after which documents exist that a piece did not return, or that were discarded. */
+    /** The earliest point after which documents exist that a partition did not return, or that were discarded. */
     private @Nullable Position truncation;
 
     private int stepCount;
 
-    ScanMerger(Scan scan, List<Arc> pieces) {
+    ScanMerger(Scan scan, List<Arc> partitions) {
         this.scan = scan;
         this.order = scan.isDescending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
-        this.unreadPieces = pieces.stream()
-                .filter(piece -> piece.extent().overlaps(scan.interval()))
+        this.unreadPartitions = partitions.stream()
+                .filter(partition -> partition.extent().overlaps(scan.interval()))
                 .sorted(Comparator.comparing(this::getEntryPoint, order))
                 .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /**
-     * Returns the pieces to read next, or none if the result is known. Steps grow, so that empty pieces cost few of them.
-     * A step has as many pieces as there are stripes, not counting those that are expected to be empty.
+     * Returns the partitions to read next, or none if the result is known. Steps grow, so that empty partitions cost few of them.
+     * A step has as many partitions as there are stripes, not counting those that are expected to be empty.
      */
-    List<Arc> takeNextPieces(Predicate<Arc> isExpectedEmpty) {
+    List<Arc> takeNextPartitions(Predicate<Arc> isExpectedEmpty) {
         List<Arc> next = new ArrayList<>();
-        if (unreadPieces.isEmpty()) {
+        if (unreadPartitions.isEmpty()) {
             return next;
         }
-        Position entryPoint = getEntryPoint(unreadPieces.getFirst());
-        if (endsBefore(unreadPieces.getFirst()) || countBefore(entryPoint) > scan.limit()) {
+        Position entryPoint = getEntryPoint(unreadPartitions.getFirst());
+        if (endsBefore(unreadPartitions.getFirst()) || countBefore(entryPoint) > scan.limit()) {
             return next;
         }
         int minCount = Math.max(1, stepCount);
         int count = 0;
-        while (!unreadPieces.isEmpty()
-                && (count < minCount || getEntryPoint(unreadPieces.getFirst()).equals(entryPoint))) {
-            Arc piece = unreadPieces.removeFirst();
-            next.add(piece);
-            if (!isExpectedEmpty.test(piece)) {
-                Stripe stripe = piece.extent().stripe();
+        while (!unreadPartitions.isEmpty()
+                && (count < minCount
+                        || getEntryPoint(unreadPartitions.getFirst()).equals(entryPoint))) {
+            Arc partition = unreadPartitions.removeFirst();
+            next.add(partition);
+            if (!isExpectedEmpty.test(partition)) {
+                Stripe stripe = partition.extent().stripe();
                 minCount = Math.max(minCount, stripe == null ? 1 : stripe.count());
                 count++;
             }
@@ -81,34 +82,34 @@ final class ScanMerger {
         return scan;
     }
 
-    Scan clipScan(Arc piece) {
-        Scan remainder = remainders.get(piece.id());
+    Scan clipScan(Arc partition) {
+        Scan remainder = remainders.get(partition.id());
         if (remainder != null) {
             return remainder;
         }
-        Stripe stripe = piece.extent().stripe();
-        Interval interval = scan.interval().intersect(piece.extent().interval());
+        Stripe stripe = partition.extent().stripe();
+        Interval interval = scan.interval().intersect(partition.extent().interval());
         double share =
-                (scan.limit() + 1.0) / (stripe == null || piece.extent().encloses(interval) ? 1 : stripe.count());
+                (scan.limit() + 1.0) / (stripe == null || partition.extent().encloses(interval) ? 1 : stripe.count());
         int limit = (int) Math.min(scan.limit(), Math.ceil(share + SHARE_DEVIATIONS * Math.sqrt(share)));
         return new Scan(interval, scan.isDescending(), limit, scan.maxSegmentCount());
     }
 
-    void addResult(Arc piece, ScanResult result) {
+    void addResult(Arc partition, ScanResult result) {
         documents.addAll(result.documents());
-        Scan part = clipScan(piece);
+        Scan part = clipScan(partition);
         if (result.hasMore()
                 && part.limit() < scan.limit()
                 && result.documents().size() == part.limit()) {
             remainders.put(
-                    piece.id(),
+                    partition.id(),
                     scan.withInterval(part.interval())
                             .continueAfter(result.documents().getLast().position()));
-            unreadPieces.add(piece);
-            unreadPieces.sort(Comparator.comparing(this::getEntryPoint, order));
+            unreadPartitions.add(partition);
+            unreadPartitions.sort(Comparator.comparing(this::getEntryPoint, order));
         } else if (result.hasMore()) {
             Position end = result.documents().isEmpty()
-                    ? getEntryPoint(piece)
+                    ? getEntryPoint(partition)
                     : getStartPoint(
                             scan.continueAfter(result.documents().getLast().position()));
             truncateAt(end);
@@ -141,14 +142,14 @@ final class ScanMerger {
         return new ScanResult(List.copyOf(documents), truncation != null);
     }
 
-    /** Returns whether the result ends before the scan enters {@code piece}. */
-    boolean endsBefore(Arc piece) {
-        return truncation != null && order.compare(truncation, getEntryPoint(piece)) <= 0;
+    /** Returns whether the result ends before the scan enters {@code partition}. */
+    boolean endsBefore(Arc partition) {
+        return truncation != null && order.compare(truncation, getEntryPoint(partition)) <= 0;
     }
 
-    /** Returns the bytes of the documents that the scan passes before it enters {@code piece}. */
-    long sumBytesBefore(Arc piece) {
-        return streamBefore(getEntryPoint(piece))
+    /** Returns the bytes of the documents that the scan passes before it enters {@code partition}. */
+    long sumBytesBefore(Arc partition) {
+        return streamBefore(getEntryPoint(partition))
                 .mapToLong(ScanLimit::getReplyBytes)
                 .sum();
     }
@@ -168,8 +169,8 @@ final class ScanMerger {
         return documents.stream().filter(document -> document.position().isBefore(point) != scan.isDescending());
     }
 
-    private Position getEntryPoint(Arc piece) {
-        return getStartPoint(clipScan(piece));
+    private Position getEntryPoint(Arc partition) {
+        return getStartPoint(clipScan(partition));
     }
 
     private static Position getStartPoint(Scan part) {

@@ -8,7 +8,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Confirms on the local replica of a home arc that it has committed no transaction above {@code sealIndex}. */
+/** Confirms on the local replica of a coordinator arc that it has committed no transaction above {@code sealIndex}. */
 final class SealCheck extends ReadBarrier {
     private final Position root;
     private final long sealIndex;
@@ -16,12 +16,12 @@ final class SealCheck extends ReadBarrier {
 
     /** {@code callback} gets whether the seals hold, and the nodes that took part. */
     SealCheck(
-            ArcReplica home,
+            ArcReplica coordinatorArc,
             Position root,
             long sealIndex,
             long deadlineNanos,
             BiConsumer<Boolean, List<String>> callback) {
-        super(home, root.getRootHash(), deadlineNanos);
+        super(coordinatorArc, root.getRootHash(), deadlineNanos);
         this.root = root;
         this.sealIndex = sealIndex;
         this.callback = callback;

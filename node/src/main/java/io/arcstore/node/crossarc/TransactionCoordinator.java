@@ -6,25 +6,25 @@ import io.arcstore.model.Extent;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Transactions;
 import io.arcstore.protocol.Mutation;
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.Vote;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Takes the open transaction of a home arc through two-phase commit, on its leader. It keeps no state that matters: the
+ * Takes the open transaction of a coordinator arc through two-phase commit, on its leader. It keeps no state that matters: the
  * next step always follows from the applied log, so a new leader continues from there.
  */
 final class TransactionCoordinator {
-    /** After this time without all votes, the transaction aborts, which unlocks the pieces that have voted. */
+    /** After this time without all votes, the transaction aborts, which unlocks the participants that have voted. */
     private static final long PREPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** Applies instead while every missing vote is being evaluated. Merging the largest patches takes seconds. */
@@ -33,13 +33,13 @@ final class TransactionCoordinator {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
-    private final PieceRouter router;
+    private final ReplicaRegistry replicas;
+    private final PartitionRouter router;
 
-    /** The home arcs that have a step in progress. */
+    /** The coordinator arcs that have a step in progress. */
     private final Set<Long> activeArcIds = new HashSet<>();
 
-    TransactionCoordinator(NodeContext context, ReplicaSet replicas, PieceRouter router) {
+    TransactionCoordinator(NodeContext context, ReplicaRegistry replicas, PartitionRouter router) {
         this.context = context;
         this.replicas = replicas;
         this.router = router;
@@ -63,43 +63,45 @@ final class TransactionCoordinator {
         private final ArcStateMachine machine;
         private final Transactions.Coordinated transaction;
 
-        /** The home arc does not split while the transaction is open. */
-        private final Extent homeExtent;
+        /** The coordinator arc does not split while the transaction is open. */
+        private final Extent coordinatorExtent;
 
         private final long startNanos = context.getNanos();
 
-        /** The pieces that are known to have the mutations, so that a repeated request omits them. */
+        /** The participants that are known to have the mutations, so that a repeated request omits them. */
         private final Set<Extent> informedExtents = new HashSet<>();
 
         Phase(ArcReplica replica, ArcStateMachine machine, Transactions.Coordinated transaction) {
             this.replica = replica;
             this.machine = machine;
             this.transaction = transaction;
-            this.homeExtent = machine.getArc().extent();
+            this.coordinatorExtent = machine.getArc().extent();
         }
 
         void callParticipants() {
             router.learnSplit(machine);
-            List<Arc> pieces = router.findPieces(transaction.id().root());
-            // A deposed leader must not prepare a piece that was split from the home arc after the transaction was
+            List<Arc> participants = router.findPartitions(transaction.id().root());
+            // A deposed leader must not prepare a participant that was split from the coordinator arc after the
+            // transaction was
             // over.
-            if (pieces == null
-                    || pieces.stream().noneMatch(piece -> piece.extent().equals(homeExtent))) {
-                onResponses(
-                        List.of(Response.Refusal.of(ErrorCode.STALE_EPOCH, "the pieces of the root are not known")));
+            if (participants == null
+                    || participants.stream()
+                            .noneMatch(participant -> participant.extent().equals(coordinatorExtent))) {
+                onResponses(List.of(Response.ErrorResponse.of(
+                        ErrorCode.STALE_EPOCH, "the participants of the root are not known")));
                 return;
             }
-            List<PieceRequest> requests = pieces.stream()
-                    .filter(piece -> !piece.extent().equals(homeExtent))
-                    .filter(piece -> transaction.getMutations().stream()
+            List<PartitionRequest> requests = participants.stream()
+                    .filter(participant -> !participant.extent().equals(coordinatorExtent))
+                    .filter(participant -> transaction.getMutations().stream()
                             .flatMap(List::stream)
-                            .anyMatch(mutation -> piece.extent().overlaps(mutation.getInterval())))
+                            .anyMatch(mutation -> participant.extent().overlaps(mutation.getInterval())))
                     .map(this::createRequest)
                     .toList();
-            router.callPieces(transaction.id().root(), requests, responses -> {
+            router.callPartitions(transaction.id().root(), requests, responses -> {
                 informedExtents.clear();
                 for (int index = 0; index < requests.size(); index++) {
-                    if (!(responses.get(index) instanceof Response.Refusal)) {
+                    if (!(responses.get(index) instanceof Response.ErrorResponse)) {
                         informedExtents.add(requests.get(index).extent());
                     }
                 }
@@ -107,39 +109,44 @@ final class TransactionCoordinator {
             });
         }
 
-        private PieceRequest createRequest(Arc piece) {
+        private PartitionRequest createRequest(Arc participant) {
             if (transaction.decision() != null) {
-                return new PieceRequest.FinishPiece(
-                        piece.id(), piece.extent(), transaction.id(), transaction.decision());
+                return new PartitionRequest.FinishParticipant(
+                        participant.id(), participant.extent(), transaction.id(), transaction.decision());
             }
-            if (informedExtents.contains(piece.extent())) {
-                return new PieceRequest.PreparePiece(piece.id(), piece.extent(), transaction.id(), List.of());
+            if (informedExtents.contains(participant.extent())) {
+                return new PartitionRequest.PrepareParticipant(
+                        participant.id(), participant.extent(), transaction.id(), List.of());
             }
-            // The mutations of other pieces become a placeholder that the piece skips, so that indexes agree.
+            // The mutations of other participants become a placeholder that the participant skips, so that indexes
+            // agree.
             Mutation placeholder =
                     new Mutation(Mutation.Kind.CHECK, transaction.id().root(), new byte[0], Mutation.ANY_VERSION);
             List<List<Mutation>> writes = transaction.getMutations().stream()
                     .map(mutations -> mutations.stream()
-                            .map(mutation -> piece.extent().overlaps(mutation.getInterval()) ? mutation : placeholder)
+                            .map(mutation ->
+                                    participant.extent().overlaps(mutation.getInterval()) ? mutation : placeholder)
                             .toList())
                     .toList();
-            return new PieceRequest.PreparePiece(piece.id(), piece.extent(), transaction.id(), writes);
+            return new PartitionRequest.PrepareParticipant(
+                    participant.id(), participant.extent(), transaction.id(), writes);
         }
 
         private void onResponses(List<Response> responses) {
-            Vote vote = new Vote(0, null);
+            PrepareResult prepareResult = new PrepareResult(0, null);
             boolean isComplete = true;
             long timeoutNanos = EVALUATION_TIMEOUT_NANOS;
             for (Response response : responses) {
-                if (response instanceof Response.VoteResult result) {
-                    vote = vote.combine(result.vote());
-                } else if (response instanceof Response.Refusal refusal) {
-                    vote = vote.combine(createAbortVote(refusal.message()));
+                if (response instanceof Response.PrepareResponse result) {
+                    prepareResult = prepareResult.combine(result.prepareResult());
+                } else if (response instanceof Response.ErrorResponse errorResponse) {
+                    prepareResult = prepareResult.combine(createAbortVote(errorResponse.message()));
                     // A retry cannot bring back lost documents, so that refusal counts as a vote.
-                    isComplete &= refusal.code() == ErrorCode.DATA_DAMAGED;
+                    isComplete &= errorResponse.code() == ErrorCode.DATA_DAMAGED;
                     timeoutNanos = PREPARE_TIMEOUT_NANOS;
                 } else if (!transaction.isDecided()) {
-                    vote = vote.combine(createAbortVote("a piece has not finished evaluating it"));
+                    prepareResult =
+                            prepareResult.combine(createAbortVote("a participant has not finished evaluating it"));
                     isComplete = false;
                 }
             }
@@ -155,7 +162,7 @@ final class TransactionCoordinator {
                         .add(Counter.CROSS_ARC_WRITES, transaction.writes().size());
                 context.counters().increment(Counter.CROSS_ARC_TRANSACTIONS);
                 proposeCommand(new Command.DecideTransaction(
-                        transaction.id(), context.scheduler().getWallClockMillis(), vote));
+                        transaction.id(), context.scheduler().getWallClockMillis(), prepareResult));
             }
         }
 
@@ -177,7 +184,8 @@ final class TransactionCoordinator {
         }
     }
 
-    private static Vote createAbortVote(String reason) {
-        return new Vote(0, new Vote.Failure(-1, ErrorCode.UNAVAILABLE, "the write was aborted: " + reason));
+    private static PrepareResult createAbortVote(String reason) {
+        return new PrepareResult(
+                0, new PrepareResult.Failure(-1, ErrorCode.UNAVAILABLE, "the write was aborted: " + reason));
     }
 }

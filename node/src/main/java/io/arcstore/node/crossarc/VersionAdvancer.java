@@ -5,8 +5,8 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.Refusals;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ErrorResponses;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.BackupRequest.AdvanceArcVersion;
@@ -18,13 +18,13 @@ import java.util.function.Consumer;
 /** Logs the jump of an arc's versions that precedes a restore. */
 final class VersionAdvancer {
     private final String nodeId;
-    private final ReplicaSet replicas;
-    private final Refusals refusals;
+    private final ReplicaRegistry replicas;
+    private final ErrorResponses errorResponses;
 
-    VersionAdvancer(NodeContext context, ReplicaSet replicas) {
+    VersionAdvancer(NodeContext context, ReplicaRegistry replicas) {
         this.nodeId = context.nodeId();
         this.replicas = replicas;
-        this.refusals = new Refusals(context, replicas);
+        this.errorResponses = new ErrorResponses(context, replicas);
     }
 
     void onRequest(AdvanceArcVersion request, Consumer<Response> responder) {
@@ -32,19 +32,19 @@ final class VersionAdvancer {
         Position start = request.extent().interval().start();
         ArcReplica replica = arcId == Arc.CONTROLLER_ID ? null : replicas.find(arcId);
         if (request.minVersion() > AdvanceArcVersion.MAX_VERSION) {
-            responder.accept(Response.Refusal.of(
+            responder.accept(Response.ErrorResponse.of(
                     ErrorCode.INVALID_REQUEST,
                     "minVersion is " + request.minVersion() + "; expected at most " + AdvanceArcVersion.MAX_VERSION));
         } else if (replica == null || !replica.getRaft().canPropose()) {
-            responder.accept(refusals.createNotOwner(arcId, start, "does not lead"));
+            responder.accept(errorResponses.createNotOwner(arcId, start, "does not lead"));
         } else {
             replica.propose(
                     Entry.ALL_KEYS,
                     new Command.AdvanceVersion(request.extent(), request.minVersion()),
                     outcome -> responder.accept(
                             outcome instanceof Outcome.Applied applied
-                                    ? new Response.PieceResult(applied.version(), List.of(nodeId), List.of(), null)
-                                    : refusals.create(arcId, start, (Outcome.Refused) outcome)));
+                                    ? new Response.PartitionResult(applied.version(), List.of(nodeId), List.of(), null)
+                                    : errorResponses.create(arcId, start, (Outcome.Refused) outcome)));
         }
     }
 }

@@ -1,4 +1,4 @@
-/** Reads and writes that span the pieces of a split root. An owner of the root's home arc coordinates them. */
+/** Reads and writes that span the partitions of a split root. An owner of the root's coordinator arc coordinates them. */
 @NullMarked
 package io.arcstore.node.crossarc;
 

@@ -7,15 +7,15 @@ import java.util.concurrent.TimeUnit;
  * The local tuning of a node. None of these values affects correctness; the simulator shrinks them to reach rare paths.
  *
  * @param checkpointBytes how many bytes are logged between two truncations of the shared log
- * @param maxRecordedResults how many write results an arc keeps for retries; equal on all nodes
- * @param demotionNanos how long a voter is unreachable before its seat is vacated, and a node inactive before it is idle
+ * @param maxDeduplicationEntries how many write results an arc keeps for retries; equal on all nodes
+ * @param demotionNanos how long a voter is unreachable before it is demoted, and a node inactive before it is idle
  * @param treeFanOut the children of a node in the tree of members; equal on all nodes.
  */
 public record NodeOptions(
         MemoryBudget memory,
         long checkpointBytes,
         int snapshotChunkBytes,
-        int maxRecordedResults,
+        int maxDeduplicationEntries,
         long demotionNanos,
         int treeFanOut) {
 
@@ -25,21 +25,21 @@ public record NodeOptions(
             long retainedLogBytes,
             long checkpointBytes,
             int snapshotChunkBytes,
-            int maxRecordedResults,
+            int maxDeduplicationEntries,
             long demotionNanos,
             int treeFanOut) {
         this(
                 MemoryBudget.ofHeap(MemoryBudget.MIN_HEAP_BYTES).withCacheAndLogBytes(cacheBytes, retainedLogBytes),
                 checkpointBytes,
                 snapshotChunkBytes,
-                maxRecordedResults,
+                maxDeduplicationEntries,
                 demotionNanos,
                 treeFanOut);
     }
 
     public NodeOptions withMemory(MemoryBudget newMemory) {
         return new NodeOptions(
-                newMemory, checkpointBytes, snapshotChunkBytes, maxRecordedResults, demotionNanos, treeFanOut);
+                newMemory, checkpointBytes, snapshotChunkBytes, maxDeduplicationEntries, demotionNanos, treeFanOut);
     }
 
     /** Returns the production values for a process with {@code heapBytes} of heap. */

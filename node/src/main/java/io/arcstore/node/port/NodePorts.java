@@ -6,7 +6,7 @@ import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.RestartMemory;
 import java.util.random.RandomGenerator;
 
-/** The host of a node. {@code random} must differ between starts, because it supplies the replica tokens. */
+/** The host of a node. {@code random} must differ between starts, because it supplies the replica incarnation ids. */
 public record NodePorts(
         Scheduler scheduler,
         RandomGenerator random,

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs scans against the applied state of one arc, from the cache if it can. */
 public final class ArcScanner {
-    /** A scan of a piece with at least this limit counts as a page of a cursor, which is not read again. */
+    /** A scan of a partition with at least this limit counts as a page of a cursor, which is not read again. */
     private static final int MIN_LONG_SCAN_LIMIT = 50;
 
     /** A read of a whole arc is a page of an export. This size leaves a medium reservation room for the last document. */
@@ -127,7 +127,7 @@ public final class ArcScanner {
         if (isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
             return (limit, callback) -> context.store()
                     .readRoots(
-                            keyspace.lane(),
+                            keyspace.keyPrefix(),
                             new long[] {root.getRootHash()},
                             createTask(machine, scans, limit),
                             callback);
@@ -138,8 +138,8 @@ public final class ArcScanner {
 
     private static Function<StoreView, Optional<ScanOutcome>> createTask(
             ArcStateMachine machine, List<Scan> scans, ScanLimit limit) {
-        int lane = machine.getKeyspace().lane();
-        return DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, lane, scans, limit));
+        int keyPrefix = machine.getKeyspace().keyPrefix();
+        return DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, keyPrefix, scans, limit));
     }
 
     public static boolean isOneLongScan(List<Scan> scans) {

@@ -26,13 +26,13 @@ public abstract class ReadBarrier {
     final long deadlineNanos;
     /** This node, then each node that was probed. */
     final List<String> nodes = new ArrayList<>(2);
-    // Bit sets of the seats of membership, for the current attempt.
-    /** The seats whose instances have confirmed. */
-    int confirmedSeats;
-    /** The occupied seats whose nodes were probed and have not answered. */
-    int pendingSeats;
-    /** The occupied seats of this node and of each node that was probed. */
-    int visitedSeats;
+    // Bit sets of the voters of membership, for the current attempt.
+    /** The voters whose instances have confirmed. */
+    int confirmedVoters;
+    /** The active voters whose nodes were probed and have not answered. */
+    int pendingVoters;
+    /** The active voters of this node and of each node that was probed. */
+    int visitedVoters;
     /** Increases when an attempt ends, so that late answers to it are ignored. */
     int attempt;
 
@@ -41,9 +41,9 @@ public abstract class ReadBarrier {
     /** The term of an attempt by an established leader, or 0. */
     long leaderTerm;
 
-    /** The seat that the current attempt counts as confirmed because the client probes it, or null. */
+    /** The voter that the current attempt counts as confirmed because the client probes it, or null. */
     @Nullable
-    Voter clientWitness;
+    Voter clientConfirmingVoter;
 
     long changeCount;
     long requiredIndex;
@@ -62,13 +62,15 @@ public abstract class ReadBarrier {
     protected abstract void onFailed(ErrorCode code, String reason);
 
     /** Returns the node that the client probes itself, or null. A subclass that returns one must answer with {@link #createResponse}. */
-    protected @Nullable String findClientWitnessId() {
+    protected @Nullable String findClientConfirmingVoterId() {
         return null;
     }
 
-    /** Returns {@code result}, as a tentative one if the barrier has passed on the condition that the client's witness confirms it. */
+    /** Returns {@code result}, as a tentative one if the barrier has passed on the condition that the client's confirming voter confirms it. */
     protected final Response createResponse(Response.ReadResult result) {
-        return clientWitness == null ? result : new Response.TentativeResult(result, leaderTerm, clientWitness.token());
+        return clientConfirmingVoter == null
+                ? result
+                : new Response.TentativeResult(result, leaderTerm, clientConfirmingVoter.incarnationId());
     }
 
     protected final ArcReplica getReplica() {

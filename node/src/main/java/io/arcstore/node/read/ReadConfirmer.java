@@ -11,7 +11,7 @@ import io.arcstore.protocol.ProbeAnswer;
 import io.arcstore.protocol.ProbeQuery;
 import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftLog;
-import io.arcstore.raft.Replica;
+import io.arcstore.raft.RaftNode;
 import io.arcstore.raft.Voter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes {@link ReadBarrier}s through their probes. The probes of one iteration of the event loop share one message per
- * witness. A witness that is late is avoided until it answers, and its barriers are hedged to the other voters.
+ * confirming voter. A confirming voter that is late is avoided until it answers, and its barriers are hedged to the other voters.
  */
 public final class ReadConfirmer {
     /** The time after which a barrier fails, so that its client tries elsewhere. */
@@ -40,8 +40,8 @@ public final class ReadConfirmer {
     private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
     private static final int MAX_PROBING_BARRIERS = 16_384;
-    private static final int BEST_WITNESS_SCORE = 3;
-    private static final long ANY_TOKEN = Voter.VACANT;
+    private static final int BEST_CONFIRMING_VOTER_SCORE = 3;
+    private static final long ANY_INCARNATION_ID = Voter.DEMOTED;
 
     private final NodeContext context;
     private final DeferredTask sweepTask;
@@ -50,12 +50,12 @@ public final class ReadConfirmer {
     private final ProbeHedgePolicy hedgePolicy = new ProbeHedgePolicy();
     private final Map<String, Round> openRounds = new LinkedHashMap<>();
     private final Map<Long, Round> sentRounds = new LinkedHashMap<>();
-    /** For each slow witness, its round that is overdue. */
+    /** For each slow confirming voter, its round that is overdue. */
     private final Map<String, Round> overdueRounds = new HashMap<>();
     /** Starts at a random value, so that a reply to an earlier incarnation matches no round. */
     private long nextRoundId;
 
-    private final Set<String> witnessesSinceSweep = new HashSet<>();
+    private final Set<String> confirmingVotersSinceSweep = new HashSet<>();
     private int probingCount;
 
     private record Probe(ReadBarrier barrier, int attempt) {
@@ -67,20 +67,20 @@ public final class ReadConfirmer {
     private record AnsweredRound(Round round, List<ProbeAnswer> answers) {}
 
     private static final class Round {
-        final String witnessId;
+        final String confirmingVoterId;
         final List<Probe> probes = new ArrayList<>();
         final List<ProbeQuery> queries = new ArrayList<>();
         long sentNanos;
         /**
-         * The age, in which a sweep with a silent witness counts twice. Sweeps are counted instead of time, so that a busy
-         * event loop does not take its own delay for that of the witness.
+         * The age, in which a sweep with a silent confirming voter counts twice. Sweeps are counted instead of time, so that a busy
+         * event loop does not take its own delay for that of the confirming voter.
          */
         int sweepCount;
 
         boolean isHedged;
 
-        Round(String witnessId) {
-            this.witnessId = witnessId;
+        Round(String confirmingVoterId) {
+            this.confirmingVoterId = confirmingVoterId;
         }
     }
 
@@ -112,21 +112,21 @@ public final class ReadConfirmer {
         for (Round round : openRounds.values()) {
             round.sentNanos = nowNanos;
             sentRounds.put(nextRoundId, round);
-            context.outbox().send(round.witnessId, new ReadProbe(nextRoundId++, round.queries));
+            context.outbox().send(round.confirmingVoterId, new ReadProbe(nextRoundId++, round.queries));
         }
         openRounds.clear();
         sweepTask.request();
     }
 
-    public void onReply(String witnessId, ReadProbeReply reply) {
+    public void onReply(String confirmingVoterId, ReadProbeReply reply) {
         Round round = sentRounds.get(reply.round());
-        if (round == null || !round.witnessId.equals(witnessId)) {
+        if (round == null || !round.confirmingVoterId.equals(confirmingVoterId)) {
             return;
         }
         sentRounds.remove(reply.round());
-        witnessesSinceSweep.add(witnessId);
+        confirmingVotersSinceSweep.add(confirmingVoterId);
         hedgePolicy.recordReply(round.sweepCount);
-        overdueRounds.remove(witnessId);
+        overdueRounds.remove(confirmingVoterId);
         answeredRounds.add(new AnsweredRound(round, reply.answers()));
         context.outbox().requestFlush();
     }
@@ -140,14 +140,16 @@ public final class ReadConfirmer {
                 Probe probe = round.probes.get(index);
                 if (probe.isCurrent()) {
                     onAnswer(
-                            probe.barrier(), round.witnessId, answered.answers().get(index));
+                            probe.barrier(),
+                            round.confirmingVoterId,
+                            answered.answers().get(index));
                 }
             }
         }
     }
 
-    public void onDisconnected(String witnessId) {
-        endRounds(round -> round.witnessId.equals(witnessId));
+    public void onDisconnected(String confirmingVoterId) {
+        endRounds(round -> round.confirmingVoterId.equals(confirmingVoterId));
     }
 
     /** In a loop this short, the processor's cache misses for several roots overlap. */
@@ -161,7 +163,7 @@ public final class ReadConfirmer {
     }
 
     private void startAttempt(ReadBarrier barrier) {
-        Replica raft = barrier.replica.getRaft();
+        RaftNode raft = barrier.replica.getRaft();
         ArcStateMachine machine = barrier.replica.findMachine();
         if (machine == null
                 || !(raft.isEstablishedLeader() || machine.getMembership().hasVoter(raft.getSelf()))) {
@@ -190,32 +192,33 @@ public final class ReadConfirmer {
             barrier.changeCount = machine.getChangeCount();
             barrier.requiredIndex = findLastAffecting(barrier, machine);
         }
-        barrier.pendingSeats = 0;
-        barrier.visitedSeats = findSeats(barrier, context.nodeId(), ANY_TOKEN);
-        barrier.confirmedSeats =
-                findSeats(barrier, context.nodeId(), raft.getSelf().token());
+        barrier.pendingVoters = 0;
+        barrier.visitedVoters = findVoterBits(barrier, context.nodeId(), ANY_INCARNATION_ID);
+        barrier.confirmedVoters =
+                findVoterBits(barrier, context.nodeId(), raft.getSelf().incarnationId());
         delegateProbeToClient(barrier);
         probingCount++;
         advance(barrier);
     }
 
-    /** Counts the seat that the client probes as confirmed, if this node leads and forms a quorum with that seat. */
+    /** Counts the voter that the client probes as confirmed, if this node leads and forms a quorum with that voter. */
     private void delegateProbeToClient(ReadBarrier barrier) {
-        barrier.clientWitness = null;
-        String witnessId = barrier.findClientWitnessId();
-        if (witnessId == null || barrier.leaderTerm == 0) {
+        barrier.clientConfirmingVoter = null;
+        String confirmingVoterId = barrier.findClientConfirmingVoterId();
+        if (confirmingVoterId == null || barrier.leaderTerm == 0) {
             return;
         }
         Membership membership = Objects.requireNonNull(barrier.membership);
-        for (Voter witness : membership.voters()) {
-            int seats = witness.isVacant() || !witness.nodeId().equals(witnessId)
-                    ? 0
-                    : findSeats(barrier, witnessId, witness.token());
-            if (seats != 0 && membership.isQuorum(barrier.confirmedSeats | seats)) {
+        for (Voter confirmingVoter : membership.voters()) {
+            int voters =
+                    confirmingVoter.isDemoted() || !confirmingVoter.nodeId().equals(confirmingVoterId)
+                            ? 0
+                            : findVoterBits(barrier, confirmingVoterId, confirmingVoter.incarnationId());
+            if (voters != 0 && membership.isQuorum(barrier.confirmedVoters | voters)) {
                 context.counters().increment(Counter.TENTATIVE_READS);
-                barrier.clientWitness = witness;
-                barrier.confirmedSeats |= seats;
-                barrier.addNode(witnessId);
+                barrier.clientConfirmingVoter = confirmingVoter;
+                barrier.confirmedVoters |= voters;
+                barrier.addNode(confirmingVoterId);
             }
         }
     }
@@ -224,19 +227,19 @@ public final class ReadConfirmer {
         return barrier.replica
                 .getRaft()
                 .getLog()
-                .findLastAffecting(barrier.rootHash, machine.getAppliedIndex(), Witness.MAX_SCANNED_ENTRIES);
+                .findLastAffecting(barrier.rootHash, machine.getAppliedIndex(), ConfirmingVoter.MAX_SCANNED_ENTRIES);
     }
 
-    /** Ends the probing if a quorum has confirmed; else probes as many more witnesses as a quorum needs. */
+    /** Ends the probing if a quorum has confirmed; else probes as many more confirming voters as a quorum needs. */
     private void advance(ReadBarrier barrier) {
         Membership membership = Objects.requireNonNull(barrier.membership);
-        if (membership.isQuorum(barrier.confirmedSeats)) {
+        if (membership.isQuorum(barrier.confirmedVoters)) {
             endAttempt(barrier);
             awaitEntries(barrier);
             return;
         }
-        while (!membership.isQuorum(barrier.confirmedSeats | barrier.pendingSeats)) {
-            if (!probeBestWitness(barrier, membership)) {
+        while (!membership.isQuorum(barrier.confirmedVoters | barrier.pendingVoters)) {
+            if (!probeBestConfirmingVoter(barrier, membership)) {
                 endAttempt(barrier);
                 barrier.replica.await(() -> false, context.getNanos() + SWEEP_NANOS, () -> startAttempt(barrier));
                 return;
@@ -245,16 +248,16 @@ public final class ReadConfirmer {
     }
 
     /** Probes one more node, and returns false if there is none left. */
-    private boolean probeBestWitness(ReadBarrier barrier, Membership membership) {
+    private boolean probeBestConfirmingVoter(ReadBarrier barrier, Membership membership) {
         String bestId = null;
         int bestScore = -1;
-        for (int index = 0; index < membership.getSeatCount() && bestScore < BEST_WITNESS_SCORE; index++) {
-            Voter seat = membership.getSeat(index);
-            int score = seat.isVacant() || (barrier.visitedSeats & 1 << index) != 0
+        for (int index = 0; index < membership.getVoterCount() && bestScore < BEST_CONFIRMING_VOTER_SCORE; index++) {
+            Voter voter = membership.getVoter(index);
+            int score = voter.isDemoted() || (barrier.visitedVoters & 1 << index) != 0
                     ? -1
-                    : getWitnessScore(seat.nodeId(), barrier.findClientWitnessId());
+                    : getConfirmingVoterScore(voter.nodeId(), barrier.findClientConfirmingVoterId());
             if (score > bestScore) {
-                bestId = seat.nodeId();
+                bestId = voter.nodeId();
                 bestScore = score;
             }
         }
@@ -266,45 +269,47 @@ public final class ReadConfirmer {
         Round round = openRounds.computeIfAbsent(bestId, Round::new);
         round.probes.add(new Probe(barrier, barrier.attempt));
         round.queries.add(new ProbeQuery(barrier.replica.getArcId(), barrier.rootHash, appliedIndex));
-        int seats = findSeats(barrier, bestId, ANY_TOKEN);
-        barrier.pendingSeats |= seats;
-        barrier.visitedSeats |= seats;
+        int voters = findVoterBits(barrier, bestId, ANY_INCARNATION_ID);
+        barrier.pendingVoters |= voters;
+        barrier.visitedVoters |= voters;
         barrier.addNode(bestId);
         context.outbox().requestFlush();
         return true;
     }
 
-    /** Returns the bit set of the occupied seats of a node that have {@code token}. */
-    private static int findSeats(ReadBarrier barrier, String nodeId, long token) {
+    /** Returns the bit set of the active voters of a node that have {@code incarnationId}. */
+    private static int findVoterBits(ReadBarrier barrier, String nodeId, long incarnationId) {
         Membership membership = Objects.requireNonNull(barrier.membership);
-        int seats = 0;
-        for (int index = 0; index < membership.getSeatCount(); index++) {
-            Voter seat = membership.getSeat(index);
-            if (!seat.isVacant()
-                    && (token == ANY_TOKEN || seat.token() == token)
-                    && seat.nodeId().equals(nodeId)) {
-                seats |= 1 << index;
+        int voters = 0;
+        for (int index = 0; index < membership.getVoterCount(); index++) {
+            Voter voter = membership.getVoter(index);
+            if (!voter.isDemoted()
+                    && (incarnationId == ANY_INCARNATION_ID || voter.incarnationId() == incarnationId)
+                    && voter.nodeId().equals(nodeId)) {
+                voters |= 1 << index;
             }
         }
-        return seats;
+        return voters;
     }
 
-    /** Prefers a responsive witness, then one that the client has contacted, then one that gets a frame anyway. */
-    private int getWitnessScore(String nodeId, @Nullable String clientWitnessId) {
+    /** Prefers a responsive confirming voter, then one that the client has contacted, then one that gets a frame anyway. */
+    private int getConfirmingVoterScore(String nodeId, @Nullable String clientConfirmingVoterId) {
         if (!context.peers().getState(nodeId).isReachable()) {
             return 0;
         }
         if (overdueRounds.containsKey(nodeId)) {
             return 1;
         }
-        if (clientWitnessId != null) {
-            return nodeId.equals(clientWitnessId) ? BEST_WITNESS_SCORE : 2;
+        if (clientConfirmingVoterId != null) {
+            return nodeId.equals(clientConfirmingVoterId) ? BEST_CONFIRMING_VOTER_SCORE : 2;
         }
-        return openRounds.containsKey(nodeId) || context.outbox().hasMessagesFor(nodeId) ? BEST_WITNESS_SCORE : 2;
+        return openRounds.containsKey(nodeId) || context.outbox().hasMessagesFor(nodeId)
+                ? BEST_CONFIRMING_VOTER_SCORE
+                : 2;
     }
 
-    private void onAnswer(ReadBarrier barrier, String witnessId, ProbeAnswer answer) {
-        Replica raft = barrier.replica.getRaft();
+    private void onAnswer(ReadBarrier barrier, String confirmingVoterId, ProbeAnswer answer) {
+        RaftNode raft = barrier.replica.getRaft();
         if (barrier.leaderTerm != 0 && answer.term() > barrier.leaderTerm) {
             raft.observeTerm(answer.term());
             barrier.replica.markDirty();
@@ -312,20 +317,22 @@ public final class ReadConfirmer {
             startAttempt(barrier);
             return;
         }
-        int seats = answer.token() == Voter.VACANT ? 0 : findSeats(barrier, witnessId, answer.token());
-        if (seats != 0) {
-            barrier.confirmedSeats |= seats;
+        int voters = answer.incarnationId() == Voter.DEMOTED
+                ? 0
+                : findVoterBits(barrier, confirmingVoterId, answer.incarnationId());
+        if (voters != 0) {
+            barrier.confirmedVoters |= voters;
             barrier.requiredIndex = Math.max(barrier.requiredIndex, answer.requiredIndex());
             if (answer.commitIndex() > raft.getLog().getCommitIndex() && answer.commitTerm() != RaftLog.UNKNOWN_TERM) {
                 raft.observeCommit(answer.commitIndex(), answer.commitTerm());
                 barrier.replica.markDirty();
             }
         }
-        onWitnessDone(barrier, witnessId);
+        onConfirmingVoterDone(barrier, confirmingVoterId);
     }
 
-    private void onWitnessDone(ReadBarrier barrier, String witnessId) {
-        barrier.pendingSeats &= ~findSeats(barrier, witnessId, ANY_TOKEN);
+    private void onConfirmingVoterDone(ReadBarrier barrier, String confirmingVoterId) {
+        barrier.pendingVoters &= ~findVoterBits(barrier, confirmingVoterId, ANY_INCARNATION_ID);
         advance(barrier);
     }
 
@@ -368,12 +375,12 @@ public final class ReadConfirmer {
     private void sweep() {
         long nowNanos = context.getNanos();
         for (Round round : sentRounds.values()) {
-            round.sweepCount += witnessesSinceSweep.contains(round.witnessId) ? 1 : 2;
+            round.sweepCount += confirmingVotersSinceSweep.contains(round.confirmingVoterId) ? 1 : 2;
             if (!round.isHedged && hedgePolicy.admitHedge(round.sweepCount)) {
                 hedge(round);
             }
         }
-        witnessesSinceSweep.clear();
+        confirmingVotersSinceSweep.clear();
         endRounds(round -> nowNanos - round.sentNanos >= TIMEOUT_NANOS / 2);
         if (!sentRounds.isEmpty()) {
             sweepTask.request();
@@ -382,10 +389,10 @@ public final class ReadConfirmer {
 
     private void hedge(Round round) {
         round.isHedged = true;
-        overdueRounds.put(round.witnessId, round);
+        overdueRounds.put(round.confirmingVoterId, round);
         for (Probe probe : round.probes) {
             if (probe.isCurrent()
-                    && probeBestWitness(probe.barrier(), Objects.requireNonNull(probe.barrier().membership))) {
+                    && probeBestConfirmingVoter(probe.barrier(), Objects.requireNonNull(probe.barrier().membership))) {
                 context.counters().increment(Counter.HEDGED_PROBES);
             }
         }
@@ -396,10 +403,10 @@ public final class ReadConfirmer {
         List<Round> ended = sentRounds.values().stream().filter(predicate).toList();
         sentRounds.values().removeIf(predicate);
         for (Round round : ended) {
-            overdueRounds.remove(round.witnessId, round);
+            overdueRounds.remove(round.confirmingVoterId, round);
             for (Probe probe : round.probes) {
                 if (probe.isCurrent()) {
-                    onWitnessDone(probe.barrier(), round.witnessId);
+                    onConfirmingVoterDone(probe.barrier(), round.confirmingVoterId);
                 }
             }
         }

@@ -10,8 +10,8 @@ import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.Refusals;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ErrorResponses;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Request;
@@ -30,37 +30,40 @@ public final class ReadService {
     private static final int MAX_SCANS = 2 * Limits.MAX_SUBRINGS;
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
-    private final Refusals refusals;
+    private final ReplicaRegistry replicas;
+    private final ErrorResponses errorResponses;
     private final ReadConfirmer confirmer;
     private final ArcScanner scanner;
     private final CrossArcReader crossArcReader;
 
-    /** Serves the reads that span the pieces of a root whose home arc is here. */
+    /** Serves the reads that span the partitions of a root whose coordinator arc is here. */
     public interface CrossArcReader {
         void coordinateRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder);
     }
 
     public ReadService(
             NodeContext context,
-            ReplicaSet replicas,
+            ReplicaRegistry replicas,
             ReadConfirmer confirmer,
             ArcScanner scanner,
             CrossArcReader crossArcReader) {
         this.context = context;
         this.replicas = replicas;
-        this.refusals = new Refusals(context, replicas);
+        this.errorResponses = new ErrorResponses(context, replicas);
         this.confirmer = confirmer;
         this.scanner = scanner;
         this.crossArcReader = crossArcReader;
     }
 
-    /** {@code clientWitnessId} is the witness of a {@link Request.TentativeRead}, or null. */
+    /** {@code clientConfirmingVoterId} is the confirming voter of a {@link Request.TentativeRead}, or null. */
     public void onRead(
-            Request.Read read, @Nullable String clientWitnessId, ReplyChannel channel, Consumer<Response> responder) {
+            Request.Read read,
+            @Nullable String clientConfirmingVoterId,
+            ReplyChannel channel,
+            Consumer<Response> responder) {
         context.counters().increment(Counter.READS);
         if (!isValid(read)) {
-            responder.accept(Response.Refusal.of(
+            responder.accept(Response.ErrorResponse.of(
                     ErrorCode.INVALID_REQUEST,
                     "a read has at most " + MAX_SCANS + " scans, with non-negative limits, inside its root"));
             return;
@@ -68,10 +71,10 @@ public final class ReadService {
         ArcReplica replica = replicas.find(read.arcId());
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
         if (replica == null || machine == null) {
-            responder.accept(refusals.createNotOwner(read.arcId(), read.root(), "has no replica of"));
+            responder.accept(errorResponses.createNotOwner(read.arcId(), read.root(), "has no replica of"));
             return;
         }
-        PendingRead pending = new PendingRead(replica, read, clientWitnessId, channel, responder);
+        PendingRead pending = new PendingRead(replica, read, clientConfirmingVoterId, channel, responder);
         if (pending.checkRoute(machine.getArc())) {
             confirmer.confirm(pending);
         }
@@ -94,7 +97,7 @@ public final class ReadService {
 
     private final class PendingRead extends ReadBarrier implements BoundedScan.Caller {
         private final Request.Read read;
-        private final @Nullable String clientWitnessId;
+        private final @Nullable String clientConfirmingVoterId;
         private final ReplyChannel channel;
         private final Consumer<Response> responder;
         /** The descriptor that the route was last checked against. */
@@ -103,7 +106,7 @@ public final class ReadService {
         PendingRead(
                 ArcReplica replica,
                 Request.Read read,
-                @Nullable String clientWitnessId,
+                @Nullable String clientConfirmingVoterId,
                 ReplyChannel channel,
                 Consumer<Response> responder) {
             super(
@@ -111,7 +114,7 @@ public final class ReadService {
                     read.root() == null ? Entry.ALL_KEYS : read.root().getRootHash(),
                     context.getNanos() + ReadConfirmer.TIMEOUT_NANOS);
             this.read = read;
-            this.clientWitnessId = clientWitnessId;
+            this.clientConfirmingVoterId = clientConfirmingVoterId;
             this.channel = channel;
             this.responder = responder;
         }
@@ -137,8 +140,8 @@ public final class ReadService {
         }
 
         @Override
-        protected @Nullable String findClientWitnessId() {
-            return clientWitnessId;
+        protected @Nullable String findClientConfirmingVoterId() {
+            return clientConfirmingVoterId;
         }
 
         @Override
@@ -157,7 +160,7 @@ public final class ReadService {
 
         @Override
         protected void onFailed(ErrorCode code, String reason) {
-            responder.accept(refusals.createWithReason(read.arcId(), read.root(), code, reason));
+            responder.accept(errorResponses.createWithReason(read.arcId(), read.root(), code, reason));
         }
 
         @Override
@@ -172,11 +175,11 @@ public final class ReadService {
 
         @Override
         public void onUnreadable() {
-            responder.accept(refusals.createDamaged(read.arcId()));
+            responder.accept(errorResponses.createDamaged(read.arcId()));
         }
 
         private void respond(ArcStateMachine machine, List<ScanResult> results) {
-            // The store may have been read after the replica was deleted, or after a piece of it was split off and
+            // The store may have been read after the replica was deleted, or after a partition of it was split off and
             // deleted.
             if (!machine.equals(getReplica().findMachine()) || machine.getArc().revision() != checkedRevision) {
                 confirmer.confirm(this);
@@ -199,7 +202,7 @@ public final class ReadService {
         private void refuseStaleEpoch(Arc arc) {
             String message = "arc " + arc.id() + " changed in epoch " + arc.getEpoch() + "; the read relies on epoch "
                     + read.arcEpoch();
-            responder.accept(refusals.create(
+            responder.accept(errorResponses.create(
                     read.arcId(), read.root(), new Outcome.Refused(ErrorCode.STALE_EPOCH, message, false)));
         }
     }

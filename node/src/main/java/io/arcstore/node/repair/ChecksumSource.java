@@ -9,7 +9,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.RepairRequest.ComputeChecksum;
@@ -32,7 +32,7 @@ final class ChecksumSource {
     private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final Map<Long, Capture> capturesByArcId = new LinkedHashMap<>();
 
     private static final class Capture {
@@ -47,7 +47,7 @@ final class ChecksumSource {
         }
     }
 
-    ChecksumSource(NodeContext context, ReplicaSet replicas) {
+    ChecksumSource(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
     }
@@ -114,7 +114,8 @@ final class ChecksumSource {
                 Objects.requireNonNullElse(request.end(), extent.interval().end());
         HashStream64 hash = Hashing.xxh3_64().hashStream();
         long byteCount = 0;
-        try (DocumentCursor cursor = view.openCursor(extent.getLane(), new Interval(request.start(), end), false)) {
+        try (DocumentCursor cursor =
+                view.openCursor(extent.getKeyPrefix(), new Interval(request.start(), end), false)) {
             for (Position position = cursor.advance(); position != null; position = cursor.advance()) {
                 if (request.end() == null && byteCount >= chunkBytes) {
                     end = position;
@@ -135,7 +136,7 @@ final class ChecksumSource {
     }
 
     private Response createRefusal(ComputeChecksum request) {
-        return Response.Refusal.of(
+        return Response.ErrorResponse.of(
                 ErrorCode.UNAVAILABLE,
                 "node " + context.nodeId() + " cannot read arc " + request.arcId() + " at index " + request.index());
     }

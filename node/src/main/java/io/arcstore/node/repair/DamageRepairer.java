@@ -9,7 +9,7 @@ import io.arcstore.model.Stripe;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.storage.api.DamagedDataException;
@@ -33,11 +33,11 @@ final class DamageRepairer {
     private static final int MAX_LISTED_INTERVALS = 16_384;
 
     private static final long NO_ARC_ID = -1;
-    private static final Interval WHOLE_LANE =
+    private static final Interval WHOLE_KEY_PREFIX =
             new Interval(Position.MIN, Arc.CONTROLLER_EXTENT.interval().end());
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final Queue<Pass> queuedPasses = new ArrayDeque<>();
     private long nextPassNanos;
     private int passCount;
@@ -45,9 +45,9 @@ final class DamageRepairer {
     private record Pass(boolean acceptsLoss, Runnable onComplete) {}
 
     /** The positions of one replica or, without a machine, positions that no replica on this node holds. */
-    private record Region(@Nullable ArcStateMachine machine, int lane, Interval interval) {}
+    private record Region(@Nullable ArcStateMachine machine, int keyPrefix, Interval interval) {}
 
-    DamageRepairer(NodeContext context, ReplicaSet replicas) {
+    DamageRepairer(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
         this.nextPassNanos = context.getNanos();
@@ -80,7 +80,7 @@ final class DamageRepairer {
             if (machine != null) {
                 Extent extent = machine.getArc().extent();
                 machine.getDamage().startListing();
-                regions.add(new Region(machine, extent.getLane(), extent.interval()));
+                regions.add(new Region(machine, extent.getKeyPrefix(), extent.interval()));
             }
         }
         context.store().readSnapshot(DamagedDataException.catchIn(view -> listMarks(view, regions)), marks -> {
@@ -104,7 +104,7 @@ final class DamageRepairer {
             Interval mark;
             while (remainingCount > 0
                     && !remainder.isEmpty()
-                    && (mark = view.findDamagedInterval(region.lane(), remainder)) != null) {
+                    && (mark = view.findDamagedInterval(region.keyPrefix(), remainder)) != null) {
                 marks.add(mark);
                 remainingCount--;
                 remainder = new Interval(mark.end(), remainder.end());
@@ -117,7 +117,7 @@ final class DamageRepairer {
     private void recordMarks(Region region, List<Interval> marks) {
         ArcStateMachine machine = region.machine();
         if (machine == null && !marks.isEmpty()) {
-            deleteUnownedParts(region.lane(), IntervalSet.copyOf(marks));
+            deleteUnownedParts(region.keyPrefix(), IntervalSet.copyOf(marks));
         } else if (machine != null && machine.getDamage().finishListing(marks)) {
             // The cache must not answer for documents that this replica reports as missing.
             machine.invalidateCache();
@@ -126,27 +126,27 @@ final class DamageRepairer {
     }
 
     /** A damaged block can also span positions between the replicas of the node. */
-    private void deleteUnownedParts(int lane, IntervalSet marks) {
+    private void deleteUnownedParts(int keyPrefix, IntervalSet marks) {
         listUnownedRegions().stream()
-                .filter(region -> region.lane() == lane)
+                .filter(region -> region.keyPrefix() == keyPrefix)
                 .flatMap(region -> marks.intersect(region.interval()).stream())
-                .forEach(part -> context.store().add(new StoreOperation.DeleteInterval(NO_ARC_ID, lane, part), 0));
+                .forEach(part -> context.store().add(new StoreOperation.DeleteInterval(NO_ARC_ID, keyPrefix, part), 0));
     }
 
     private List<Region> listUnownedRegions() {
-        List<IntervalSet> lanes = Stream.generate(() -> IntervalSet.copyOf(List.of(WHOLE_LANE)))
+        List<IntervalSet> keyPrefixes = Stream.generate(() -> IntervalSet.copyOf(List.of(WHOLE_KEY_PREFIX)))
                 .limit(Stripe.MAX_COUNT + 1L)
                 .toList();
         for (ArcReplica replica : replicas.getAll()) {
             Arc arc = replica.findOccupiedArc();
             if (arc != null) {
-                lanes.get(arc.extent().getLane()).remove(arc.extent().interval());
+                keyPrefixes.get(arc.extent().getKeyPrefix()).remove(arc.extent().interval());
             }
         }
         List<Region> regions = new ArrayList<>();
-        for (int lane = 0; lane < lanes.size(); lane++) {
-            for (Interval interval : lanes.get(lane).toList()) {
-                regions.add(new Region(null, lane, interval));
+        for (int keyPrefix = 0; keyPrefix < keyPrefixes.size(); keyPrefix++) {
+            for (Interval interval : keyPrefixes.get(keyPrefix).toList()) {
+                regions.add(new Region(null, keyPrefix, interval));
             }
         }
         return regions;

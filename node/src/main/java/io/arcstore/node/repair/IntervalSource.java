@@ -9,7 +9,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.snapshot.SnapshotHeader;
 import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.state.ArcState;
@@ -43,11 +43,11 @@ final class IntervalSource {
     static final int MAX_INTERVALS = 1024;
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final SnapshotReceiver snapshotReceiver;
     private int readCount;
 
-    IntervalSource(NodeContext context, ReplicaSet replicas, SnapshotReceiver snapshotReceiver) {
+    IntervalSource(NodeContext context, ReplicaRegistry replicas, SnapshotReceiver snapshotReceiver) {
         this.context = context;
         this.replicas = replicas;
         this.snapshotReceiver = snapshotReceiver;
@@ -110,7 +110,7 @@ final class IntervalSource {
         byte[] encodedState = request.includesState() ? SnapshotHeader.encodeMachine(machine) : new byte[0];
         boolean isIntact = replica.getIntegrity() == Integrity.INTACT;
         ContentReader reader = new ContentReader(
-                extent.getLane(),
+                extent.getKeyPrefix(),
                 request.includesState()
                         ? ScanLimit.FULL_REPLY.stopBytes()
                         : context.options().snapshotChunkBytes());
@@ -138,7 +138,7 @@ final class IntervalSource {
     }
 
     private Response createRefusal(ReadIntervals request, String reason) {
-        return Response.Refusal.of(
+        return Response.ErrorResponse.of(
                 ErrorCode.UNAVAILABLE, "node " + context.nodeId() + " " + reason + " arc " + request.arcId());
     }
 
@@ -150,11 +150,11 @@ final class IntervalSource {
     private static final class ContentReader {
         final List<Interval> intervals = new ArrayList<>();
         final List<StoredDocument> documents = new ArrayList<>();
-        private final int lane;
+        private final int keyPrefix;
         private long remainingBytes;
 
-        ContentReader(int lane, long maxBytes) {
-            this.lane = lane;
+        ContentReader(int keyPrefix, long maxBytes) {
+            this.keyPrefix = keyPrefix;
             this.remainingBytes = maxBytes;
         }
 
@@ -175,12 +175,12 @@ final class IntervalSource {
 
         /** Reads an intact prefix of {@code interval} or skips a damaged one, and returns the end of that prefix. */
         private Position readPrefix(StoreView view, Interval interval) {
-            Interval damaged = view.findDamagedInterval(lane, interval);
+            Interval damaged = view.findDamagedInterval(keyPrefix, interval);
             if (damaged != null && damaged.start().equals(interval.start())) {
                 return damaged.end();
             }
             Interval intact = damaged == null ? interval : new Interval(interval.start(), damaged.start());
-            ScanResult result = ScanExecutor.runScans(view, lane, List.of(Scan.ofInterval(intact)), remainingBytes)
+            ScanResult result = ScanExecutor.runScans(view, keyPrefix, List.of(Scan.ofInterval(intact)), remainingBytes)
                     .getFirst();
             Position end =
                     result.hasMore() ? result.documents().getLast().position().getSuccessor() : intact.end();

@@ -19,7 +19,7 @@ final class IntervalWriter {
             NodeContext context, ArcStateMachine machine, IntervalSet intervals, List<StoredDocument> documents) {
         Keyspace keyspace = machine.getKeyspace();
         for (Interval interval : intervals.toList()) {
-            context.store().add(new StoreOperation.DeleteInterval(keyspace.arcId(), keyspace.lane(), interval), 0);
+            context.store().add(new StoreOperation.DeleteInterval(keyspace.arcId(), keyspace.keyPrefix(), interval), 0);
             context.counters().increment(Counter.REPAIRED_RANGES);
             machine.getDamage().recordWrite(interval);
         }
@@ -27,7 +27,7 @@ final class IntervalWriter {
             if (!intervals.intersect(Interval.ofDocument(document.position())).isEmpty()) {
                 context.store()
                         .add(
-                                new StoreOperation.PutDocument(keyspace.arcId(), keyspace.lane(), document),
+                                new StoreOperation.PutDocument(keyspace.arcId(), keyspace.keyPrefix(), document),
                                 document.getByteCount());
                 context.counters().increment(Counter.REPAIRED_DOCUMENTS);
             }

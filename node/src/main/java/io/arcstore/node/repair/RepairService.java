@@ -5,7 +5,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Split;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.RepairRequest;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 /** Dispatches the requests and the periodic work of scrubbing and repair. */
 public final class RepairService {
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final IntervalSource intervalSource;
     private final ChecksumSource checksumSource;
     private final DamageRepairer repairer;
@@ -25,7 +25,7 @@ public final class RepairService {
     private final Scrubber scrubber;
     private final SplitBarrier splitBarrier;
 
-    public RepairService(NodeContext context, ReplicaSet replicas, SnapshotReceiver snapshotReceiver) {
+    public RepairService(NodeContext context, ReplicaRegistry replicas, SnapshotReceiver snapshotReceiver) {
         this.context = context;
         this.replicas = replicas;
         this.intervalSource = new IntervalSource(context, replicas, snapshotReceiver);
@@ -87,7 +87,10 @@ public final class RepairService {
             machine.getDamage().markStateDiverged();
         } else if (extent.interval().overlaps(interval)) {
             context.store()
-                    .add(new StoreOperation.MarkDamaged(extent.getLane(), interval.intersect(extent.interval())), 0);
+                    .add(
+                            new StoreOperation.MarkDamaged(
+                                    extent.getKeyPrefix(), interval.intersect(extent.interval())),
+                            0);
         }
     }
 }

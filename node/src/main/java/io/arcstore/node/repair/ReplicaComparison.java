@@ -54,7 +54,7 @@ final class ReplicaComparison {
             NodeContext context, ArcReplica leader, long bytesPerSecond, Consumer<Response> callback) {
         leader.propose(ENTRY_KEY, new Command.BeginComparison(), outcome -> {
             if (outcome instanceof Outcome.Refused refused) {
-                callback.accept(Response.Refusal.of(ErrorCode.UNAVAILABLE, refused.message()));
+                callback.accept(Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, refused.message()));
                 return;
             }
             ArcState state = Objects.requireNonNull(leader.findMachine()).getState();

@@ -4,7 +4,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Response;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -24,7 +24,7 @@ final class Scrubber {
     private static final long COMPARISON_RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final SequencedSet<Long> dueArcIds = new LinkedHashSet<>();
     private long nextCheckNanos;
     private long nextVerificationNanos;
@@ -32,7 +32,7 @@ final class Scrubber {
     private long lastCheckMillis;
     private boolean isComparing;
 
-    Scrubber(NodeContext context, ReplicaSet replicas) {
+    Scrubber(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
         this.nextComparisonNanos = context.getNanos();
@@ -66,7 +66,7 @@ final class Scrubber {
     void compareReplicas(long arcId, long bytesPerSecond, Consumer<Response> callback) {
         ArcReplica replica = replicas.find(arcId);
         if (replica == null || !replica.getRaft().canPropose()) {
-            callback.accept(Response.Refusal.of(
+            callback.accept(Response.ErrorResponse.of(
                     ErrorCode.NOT_OWNER, "node " + context.nodeId() + " does not lead arc " + arcId));
         } else {
             ReplicaComparison.startComparison(context, replica, bytesPerSecond, callback);
@@ -90,7 +90,8 @@ final class Scrubber {
         isComparing = true;
         compareReplicas(arcId, BACKGROUND_BYTES_PER_SECOND, response -> {
             isComparing = false;
-            if (response instanceof Response.Refusal refusal && refusal.code() != ErrorCode.NOT_OWNER) {
+            if (response instanceof Response.ErrorResponse errorResponse
+                    && errorResponse.code() != ErrorCode.NOT_OWNER) {
                 dueArcIds.add(arcId);
                 nextComparisonNanos = context.getNanos() + COMPARISON_RETRY_NANOS;
             }

@@ -4,7 +4,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Split;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
@@ -28,9 +28,9 @@ final class SplitBarrier {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
 
-    SplitBarrier(NodeContext context, ReplicaSet replicas) {
+    SplitBarrier(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
     }
@@ -51,7 +51,7 @@ final class SplitBarrier {
         Consumer<Boolean> onChecked = canApply -> responder.accept(
                 canApply
                         ? new Response.Done()
-                        : Response.Refusal.of(
+                        : Response.ErrorResponse.of(
                                 ErrorCode.UNAVAILABLE,
                                 "node " + context.nodeId() + " cannot split arc " + request.arcId() + " yet"));
         ArcReplica replica = replicas.find(request.arcId());

@@ -5,7 +5,7 @@ import io.arcstore.model.IntervalSet;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.snapshot.SnapshotHeader;
 import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.state.ArcStateMachine;
@@ -28,7 +28,7 @@ final class StateTransfer {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final SnapshotReceiver snapshotReceiver;
 
     /** The attempts of the current round. The first one is in progress. */
@@ -42,7 +42,7 @@ final class StateTransfer {
         }
     }
 
-    StateTransfer(NodeContext context, ReplicaSet replicas, SnapshotReceiver snapshotReceiver) {
+    StateTransfer(NodeContext context, ReplicaRegistry replicas, SnapshotReceiver snapshotReceiver) {
         this.context = context;
         this.replicas = replicas;
         this.snapshotReceiver = snapshotReceiver;
@@ -114,8 +114,8 @@ final class StateTransfer {
         List<Interval> unknown = written.intersect(successor.getArc().extent().interval());
         // What exceeds one reply is left to the repair of intervals, if the source has it.
         if (unknown.isEmpty() || (isTruncated && contents.isReplicaIntact())) {
-            int lane = successor.getKeyspace().lane();
-            unknown.forEach(interval -> context.store().add(new StoreOperation.MarkDamaged(lane, interval), 0));
+            int keyPrefix = successor.getKeyspace().keyPrefix();
+            unknown.forEach(interval -> context.store().add(new StoreOperation.MarkDamaged(keyPrefix, interval), 0));
             IntervalWriter.replaceIntervals(
                     context, successor, IntervalSet.copyOf(contents.intervals()), contents.documents());
             context.counters().increment(Counter.STATE_TRANSFERS);

@@ -61,7 +61,7 @@ final class Applier {
                 && !machine.getDamage().hasDivergedState()
                 && !machine.getDamage().isStoreBehind()
                 && machine.getAppliedIndex() < replica.getRaft().getLog().getCommitIndex()) {
-            if (store.isBackedUp(getStoreShare())) {
+            if (store.isOverCapacity(getStoreShare())) {
                 isWaiting = true;
                 store.runAfterWrites(this::resume);
                 return;
@@ -81,7 +81,8 @@ final class Applier {
     /** Returns whether a new entry would wait for more than one run, or for the store. */
     boolean hasBacklog() {
         RaftLog log = replica.getRaft().getLog();
-        return log.getByteCount(machine.getAppliedIndex(), log.getLastIndex()) > MAX_RUN_BYTES || store.isBackedUp(1);
+        return log.getByteCount(machine.getAppliedIndex(), log.getLastIndex()) > MAX_RUN_BYTES
+                || store.isOverCapacity(1);
     }
 
     /** Returns the share of the store's limit of unwritten bytes up to which this replica may apply entries. */
@@ -180,7 +181,7 @@ final class Applier {
                 }
                 break;
             }
-            if (store.isBackedUp(storeShare)) {
+            if (store.isOverCapacity(storeShare)) {
                 break;
             }
         }
@@ -217,7 +218,7 @@ final class Applier {
             replica.suspendApplying(machine, this::resume);
         }
         Runnable release = () -> budgets.getLargeWrites().release(heapBytes);
-        if (store.isBackedUp(1) || machine.getTransactions().isOpen()) {
+        if (store.isOverCapacity(1) || machine.getTransactions().isOpen()) {
             store.runAfterWrites(release);
         } else {
             store.submitIfFull();
@@ -227,11 +228,11 @@ final class Applier {
 
     /** Returns false, having changed nothing, if the entry exceeds the limits of {@code workingSet}. */
     private boolean applyEntry(DecodedEntry decoded, WorkingSet workingSet) {
-        List<ArcState> pieces = new ArrayList<>(0);
-        Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet, pieces::add);
+        List<ArcState> childArcs = new ArrayList<>(0);
+        Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet, childArcs::add);
         if (outcome != null) {
             machine.getDamage().setSuspended(false);
-            replica.onApplied(decoded.entry(), decoded.command(), outcome, pieces);
+            replica.onApplied(decoded.entry(), decoded.command(), outcome, childArcs);
         }
         return outcome != null;
     }

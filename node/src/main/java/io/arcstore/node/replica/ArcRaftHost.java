@@ -17,10 +17,10 @@ import java.util.random.RandomGenerator;
 /** Connects the Raft instance of one replica to the services that all replicas of the node share. */
 final class ArcRaftHost implements RaftHost {
     private final ArcReplica replica;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final NodeContext context;
 
-    ArcRaftHost(ArcReplica replica, ReplicaSet replicas, NodeContext context) {
+    ArcRaftHost(ArcReplica replica, ReplicaRegistry replicas, NodeContext context) {
         this.replica = replica;
         this.replicas = replicas;
         this.context = context;

@@ -20,10 +20,10 @@ import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.raft.Entry;
-import io.arcstore.raft.Goal;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.RaftMessage;
-import io.arcstore.raft.Replica;
+import io.arcstore.raft.RaftNode;
+import io.arcstore.raft.TargetConfiguration;
 import io.arcstore.raft.Voter;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.List;
@@ -48,8 +48,8 @@ public final class ArcReplica {
     private final long arcId;
     private final DurableReplica durable;
     private final NodeContext context;
-    private final ReplicaSet replicas;
-    private final Replica raft;
+    private final ReplicaRegistry replicas;
+    private final RaftNode raft;
     private final Proposals proposals = new Proposals();
     private final Waiters waiters = new Waiters();
     private @Nullable ArcStateMachine machine;
@@ -69,7 +69,7 @@ public final class ArcReplica {
     private long ledTerm;
 
     private boolean wasEstablishedLeader;
-    private boolean isOrderProposed;
+    private boolean isPlacementOperationProposed;
     private boolean isConfirmingSplit;
     private boolean isOverEntryBudget;
     private boolean isClosed;
@@ -78,12 +78,13 @@ public final class ArcReplica {
     boolean isTicking;
 
     /** The log of {@code durable} is already attached to {@code machine}, if there is one. */
-    ArcReplica(DurableReplica durable, @Nullable ArcStateMachine machine, ReplicaSet replicas, NodeContext context) {
+    ArcReplica(
+            DurableReplica durable, @Nullable ArcStateMachine machine, ReplicaRegistry replicas, NodeContext context) {
         this.arcId = durable.getId().arcId();
         this.durable = durable;
         this.context = context;
         this.replicas = replicas;
-        this.raft = new Replica(
+        this.raft = new RaftNode(
                 new Voter(context.nodeId(), durable.getIncarnationId()),
                 durable.getLog(),
                 new ArcRaftHost(this, replicas, context));
@@ -96,7 +97,7 @@ public final class ArcReplica {
     }
 
     /** Returns the Raft instance. A caller that gives it input then calls {@link #markDirty}. */
-    public Replica getRaft() {
+    public RaftNode getRaft() {
         return raft;
     }
 
@@ -163,7 +164,7 @@ public final class ArcReplica {
         replicas.markDirty(this);
     }
 
-    /** Proposes a command, which {@link Replica#canPropose} must allow. {@code callback} runs exactly once. */
+    /** Proposes a command, which {@link RaftNode#canPropose} must allow. {@code callback} runs exactly once. */
     public void propose(long rootHash, Command command, Consumer<Outcome> callback) {
         if (!context.topology().isEnabled(command)) {
             Outcome refusal =
@@ -202,7 +203,7 @@ public final class ArcReplica {
         }
         return new ReplicaStatus(
                 arc,
-                machine == null ? List.of() : machine.getState().lastSplitPieces(),
+                machine == null ? List.of() : machine.getState().lastSplitChildren(),
                 raft.getLeaderId(),
                 raft.isVoter(),
                 installingArc == null ? context.store().getUsage(arcId) : receivedUsage,
@@ -226,7 +227,8 @@ public final class ArcReplica {
             return !isClosed && state.appliedIndex() >= minSnapshotIndex;
         }
         observeCommit(state.appliedIndex(), state.appliedTerm());
-        // Entries that are committed but not applied may include a split, whose pieces have acknowledged entries here.
+        // Entries that are committed but not applied may include a split, whose child arcs have acknowledged entries
+        // here.
         return state.appliedIndex() > raft.getLog().getCommitIndex() && isAppliedOrSuspended();
     }
 
@@ -322,7 +324,7 @@ public final class ArcReplica {
     void setPlacement(Placement newPlacement) {
         placement = newPlacement;
         Move move = newPlacement.move();
-        raft.setGoal(new Goal(
+        raft.setTargetConfiguration(new TargetConfiguration(
                 move == null ? 0 : move.epoch(), newPlacement.getTargetOwners(), newPlacement.preferredLeader()));
         markDirty();
     }
@@ -338,7 +340,7 @@ public final class ArcReplica {
             if (durable.hasLostEntries() && machine.getMembership().hasVoter(raft.getSelf())) {
                 durable.clearLostEntries();
             }
-            proposePendingOrder(machine);
+            proposePlacementOperation(machine);
             raft.compactLog(machine.getAppliedIndex(), false);
         }
         waiters.runDue(context.getNanos(), false);
@@ -358,17 +360,17 @@ public final class ArcReplica {
         return proposed != null || entry.command().length == 0 ? proposed : Command.CODEC.decode(entry.command());
     }
 
-    void onApplied(Entry entry, @Nullable Command command, Outcome outcome, List<ArcState> pieces) {
+    void onApplied(Entry entry, @Nullable Command command, Outcome outcome, List<ArcState> childArcs) {
         ArcStateMachine applied = Objects.requireNonNull(machine);
         boolean isPlainWrite = command instanceof Command.ApplyWrite;
         if (!isPlainWrite) {
             // Reads on the followers wait for these entries, so their commit is announced at once.
             List.copyOf(raft.getFollowerIds()).forEach(raft::contactFollower);
         }
-        if (command instanceof Command.SplitArc split && !pieces.isEmpty()) {
-            // A restart must replay the split before anything else, because the pieces will acknowledge entries.
+        if (command instanceof Command.SplitArc split && !childArcs.isEmpty()) {
+            // A restart must replay the split before anything else, because the child arcs will acknowledge entries.
             raft.persistAfter(raft.getLog().getLastIndex());
-            replicas.addPieces(this, applied, pieces, split.leader());
+            replicas.addChildArcs(this, applied, childArcs, split.leader());
         }
         if (command instanceof Command.BeginComparison) {
             replicas.getEnvironment().onComparisonBegun(applied);
@@ -397,7 +399,7 @@ public final class ArcReplica {
             byteCount += entry.getByteCount();
         }
         if ((machine != null && log.getByteCount(machine.getAppliedIndex(), log.getCommitIndex()) > MAX_UNAPPLIED_BYTES)
-                || context.log().isBackedUp()) {
+                || context.log().isOverCapacity()) {
             return false;
         }
         isOverEntryBudget = !replicas.getWriteBudgets().admitEntries(this, byteCount);
@@ -434,16 +436,19 @@ public final class ArcReplica {
     }
 
     /** Proposes the fence or the split that the topology asks for, one at a time. */
-    private void proposePendingOrder(ArcStateMachine current) {
-        if (placement == null || isOrderProposed || !canChangePlacement()) {
+    private void proposePlacementOperation(ArcStateMachine current) {
+        if (placement == null || isPlacementOperationProposed || !canChangePlacement()) {
             return;
         }
         Split split = placement.split();
         if (placement.isFencePending(current.getArc())) {
-            isOrderProposed = true;
-            propose(Entry.ALL_KEYS, new Command.SetFence(placement.desiredFence()), _ -> isOrderProposed = false);
+            isPlacementOperationProposed = true;
+            propose(
+                    Entry.ALL_KEYS,
+                    new Command.SetFence(placement.desiredFence()),
+                    _ -> isPlacementOperationProposed = false);
         } else if (split != null && split.epoch() > current.getArc().splitEpoch()) {
-            isOrderProposed = true;
+            isPlacementOperationProposed = true;
             isConfirmingSplit = true;
             replicas.getEnvironment().confirmSplit(this, split, isConfirmed -> proposeSplit(split, isConfirmed));
         }
@@ -453,10 +458,13 @@ public final class ArcReplica {
         isConfirmingSplit = false;
         markDirty();
         if (isConfirmed && canChangePlacement()) {
-            propose(Entry.ALL_KEYS, new Command.SplitArc(split, raft.getSelf()), _ -> isOrderProposed = false);
+            propose(
+                    Entry.ALL_KEYS,
+                    new Command.SplitArc(split, raft.getSelf()),
+                    _ -> isPlacementOperationProposed = false);
         } else {
             context.scheduler().schedule(isConfirmed ? 0 : SPLIT_RETRY_NANOS, () -> {
-                isOrderProposed = false;
+                isPlacementOperationProposed = false;
                 markDirty();
             });
         }

@@ -4,7 +4,7 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.protocol.PeerMessage.Heartbeat;
 import io.arcstore.protocol.PeerMessage.LeadershipQuery;
 import io.arcstore.protocol.PeerMessage.LedArcs;
-import io.arcstore.raft.Replica;
+import io.arcstore.raft.RaftNode;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,11 +22,11 @@ public final class LeadershipAudit {
     private static final int MISMATCHES_BEFORE_QUERY = 2;
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final Map<String, Long> expectedDigests = new HashMap<>();
     private final Map<String, Integer> mismatchCounts = new HashMap<>();
 
-    public LeadershipAudit(NodeContext context, ReplicaSet replicas) {
+    public LeadershipAudit(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
     }
@@ -36,7 +36,7 @@ public final class LeadershipAudit {
         Map<String, Long> digests = new LinkedHashMap<>();
         expectedDigests.clear();
         for (ArcReplica replica : replicas.getAll()) {
-            Replica raft = replica.getRaft();
+            RaftNode raft = replica.getRaft();
             long hash = HashCommon.murmurHash3(((replica.getArcId() + 1) << Integer.SIZE) + raft.getTerm());
             replicas.getPeerIds(replica).forEach(peerId -> digests.putIfAbsent(peerId, 0L));
             raft.getFollowerIds().forEach(peerId -> digests.merge(peerId, hash, Long::sum));

@@ -20,10 +20,10 @@ public final class ResultEviction {
     private static final long ENTRY_KEY = ~Entry.ALL_KEYS;
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private long lastRunNanos;
 
-    public ResultEviction(NodeContext context, ReplicaSet replicas) {
+    public ResultEviction(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
         this.lastRunNanos = context.getNanos();
@@ -42,7 +42,7 @@ public final class ResultEviction {
                 .mapToLong(machine -> machine == null ? 0 : machine.getResults().getRequestCount())
                 .sum();
         // Above twice their budget, age no longer protects the results.
-        int maxArcCount = context.options().maxRecordedResults();
+        int maxArcCount = context.options().maxDeduplicationEntries();
         long budgetCount = Math.max(context.options().memory().getWriteResultBytes() / RESULT_BYTES, maxArcCount);
         boolean isUrgent = resultCount > budgetCount;
         int trimmedCount = resultCount > 2 * budgetCount

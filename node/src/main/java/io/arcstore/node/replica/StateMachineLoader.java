@@ -3,7 +3,7 @@ package io.arcstore.node.replica;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.node.state.RecordedResults;
+import io.arcstore.node.state.DeduplicationTable;
 import io.arcstore.node.state.Seals;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class StateMachineLoader {
     private final NodeContext context;
     private final Map<Long, ArcStateMachine> machines = new LinkedHashMap<>();
-    private @Nullable RecordedResults loadingResults;
+    private @Nullable DeduplicationTable loadingResults;
     private long availableBytes;
 
     private StateMachineLoader(NodeContext context) {

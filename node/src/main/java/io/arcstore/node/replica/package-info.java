@@ -1,4 +1,4 @@
-/** The replicas of a node: each joins a Raft instance to a state machine, and follows the orders of the topology. */
+/** The replicas of a node: each joins a Raft instance to a state machine, and follows the placement operations of the topology. */
 @NullMarked
 package io.arcstore.node.replica;
 

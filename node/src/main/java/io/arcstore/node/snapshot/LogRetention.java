@@ -2,7 +2,7 @@ package io.arcstore.node.snapshot;
 
 import io.arcstore.node.core.PeerMonitor;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import java.util.Comparator;
 import java.util.List;
@@ -18,11 +18,11 @@ import java.util.function.ToLongFunction;
  */
 public final class LogRetention {
     private final PeerMonitor peers;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final SnapshotSender sender;
     private final long maxRetainedBytes;
 
-    public LogRetention(PeerMonitor peers, ReplicaSet replicas, SnapshotSender sender, long maxRetainedBytes) {
+    public LogRetention(PeerMonitor peers, ReplicaRegistry replicas, SnapshotSender sender, long maxRetainedBytes) {
         this.peers = peers;
         this.replicas = replicas;
         this.sender = sender;

@@ -3,13 +3,13 @@ package io.arcstore.node.snapshot;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.node.state.RecordedResults;
+import io.arcstore.node.state.DeduplicationTable;
 import io.arcstore.node.state.Seals;
 import io.arcstore.protocol.wire.Codec;
 
-/** A state machine without its documents, as it is sent. {@code recordedResults} comes from {@link RecordedResults#encode}. */
+/** A state machine without its documents, as it is sent. {@code deduplicationTable} comes from {@link DeduplicationTable#encode}. */
 @SuppressWarnings("ArrayRecordComponent")
-public record SnapshotHeader(ArcState state, byte[] recordedResults, Seals seals) {
+public record SnapshotHeader(ArcState state, byte[] deduplicationTable, Seals seals) {
     public static byte[] encodeMachine(ArcStateMachine machine) {
         return Codec.of(SnapshotHeader.class)
                 .encode(new SnapshotHeader(
@@ -23,7 +23,7 @@ public record SnapshotHeader(ArcState state, byte[] recordedResults, Seals seals
                 context,
                 header.state(),
                 context.store().createKeyspace(header.state().arc()));
-        machine.getResults().load(header.recordedResults(), false);
+        machine.getResults().load(header.deduplicationTable(), false);
         machine.loadSeals(header.seals());
         return machine;
     }

@@ -5,7 +5,7 @@ import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.DeferredTask;
@@ -35,7 +35,7 @@ final class SnapshotInstaller {
     private static final long GROUPING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final DeferredTask groupTask;
     private final List<Installation> completed = new ArrayList<>();
     private final Set<Long> installingArcIds = new HashSet<>();
@@ -43,7 +43,7 @@ final class SnapshotInstaller {
     /** A snapshot whose first chunk has arrived. {@code machine} is not yet stored or attached to {@code replica}. */
     record Installation(ArcReplica replica, ArcStateMachine machine, DocumentImport documents, boolean keepsOldState) {}
 
-    SnapshotInstaller(NodeContext context, ReplicaSet replicas) {
+    SnapshotInstaller(NodeContext context, ReplicaRegistry replicas) {
         this.replicas = replicas;
         this.context = context;
         this.groupTask = new DeferredTask(context.scheduler(), GROUPING_DELAY_NANOS, this::installCompleted);
@@ -116,7 +116,7 @@ final class SnapshotInstaller {
                         MetadataKind.PARTIAL_SNAPSHOT.createKey(arc.id(), 0),
                         Codec.of(Arc.class).encode(arc));
         StoreOperation tracking = new StoreOperation.TrackUsage(
-                arc.id(), arc.extent().getLane(), arc.extent().interval(), Usage.ZERO);
+                arc.id(), arc.extent().getKeyPrefix(), arc.extent().interval(), Usage.ZERO);
         context.store().add(tracking, 0);
     }
 

@@ -7,7 +7,7 @@ import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.snapshot.SnapshotInstaller.Installation;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
@@ -36,7 +36,7 @@ public final class SnapshotReceiver {
     private static final long STORE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final ReadLatencyMonitor readLatency;
     private final MigrationThrottle throttle;
     private final SnapshotInstaller installer;
@@ -72,7 +72,7 @@ public final class SnapshotReceiver {
         }
     }
 
-    public SnapshotReceiver(NodeContext context, ReplicaSet replicas, ReadLatencyMonitor readLatency) {
+    public SnapshotReceiver(NodeContext context, ReplicaRegistry replicas, ReadLatencyMonitor readLatency) {
         this.context = context;
         this.replicas = replicas;
         this.readLatency = readLatency;
@@ -179,7 +179,7 @@ public final class SnapshotReceiver {
             declineTransfer(transfer);
         } else if (delayNanos > 0 && transfer.replica.getArcId() != Arc.CONTROLLER_ID) {
             context.scheduler().schedule(Math.min(delayNanos, RETRY_NANOS), () -> requestWhenAllowed(transfer));
-        } else if (context.store().isBackedUp(0.5)) {
+        } else if (context.store().isOverCapacity(0.5)) {
             // Snapshots yield to the application of the logs, which stops only at the full limit.
             context.scheduler().schedule(STORE_POLL_NANOS, () -> requestWhenAllowed(transfer));
         } else {

@@ -6,7 +6,7 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotSender {
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int MAX_OPEN_TRANSFERS = 64;
-    /** The pieces of a hot root leave one node together, so each may use only a part of the retained log. */
+    /** The partitions of a hot root leave one node together, so each may use only a part of the retained log. */
     private static final double MAX_RETAINED_LOG_SHARE = 1.0 / 8;
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final ReadLatencyMonitor readLatency;
     /** The latest transfer of each arc to each peer. A finished one stays a while, for {@link #getLowestSnapshotIndex}. */
     private final Map<Destination, Transfer> transfers = new LinkedHashMap<>();
@@ -66,7 +66,7 @@ public final class SnapshotSender {
         }
     }
 
-    public SnapshotSender(NodeContext context, ReplicaSet replicas, ReadLatencyMonitor readLatency) {
+    public SnapshotSender(NodeContext context, ReplicaRegistry replicas, ReadLatencyMonitor readLatency) {
         this.readLatency = readLatency;
         this.context = context;
         this.replicas = replicas;
@@ -159,8 +159,9 @@ public final class SnapshotSender {
         byte[] header = after == null ? transfer.header : new byte[0];
         int chunkBytes = Math.clamp(request.maxBytes(), 1, context.options().snapshotChunkBytes());
         snapshot.read(
-                DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, extent.getLane(), scans, chunkBytes)
-                        .getFirst()),
+                DamagedDataException.catchIn(
+                        view -> ScanExecutor.runScans(view, extent.getKeyPrefix(), scans, chunkBytes)
+                                .getFirst()),
                 scanned -> {
                     if (scanned.isEmpty()) {
                         transfer.close();

@@ -3,7 +3,7 @@ package io.arcstore.node.snapshot;
 import io.arcstore.model.Arc;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.DiskSpace;
 import java.util.HashSet;
 import java.util.Set;
@@ -20,10 +20,10 @@ final class SnapshotSpacePolicy {
     private static final double MAX_CATCH_UP_SHARE = 1.03;
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final Set<Long> declinedArcIds = new HashSet<>();
 
-    SnapshotSpacePolicy(NodeContext context, ReplicaSet replicas) {
+    SnapshotSpacePolicy(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
     }

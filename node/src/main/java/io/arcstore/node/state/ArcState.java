@@ -4,7 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.raft.Membership;
 import java.util.List;
 
-/** The stored form of an {@link ArcStateMachine}, without its documents and recorded results. */
+/** The stored form of an {@link ArcStateMachine}, without its documents and deduplication entries. */
 public record ArcState(
         Arc arc,
         Membership membership,
@@ -13,7 +13,7 @@ public record ArcState(
         long lastVersion,
         long evictedIndex,
         long evictedKeyIndex,
-        List<Arc> lastSplitPieces,
+        List<Arc> lastSplitChildren,
         Transactions transactions) {
     /** Returns the state of an arc that is created with the cluster. */
     public static ArcState createInitial(Arc arc) {

@@ -24,9 +24,9 @@ import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.Keyspace;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
-import io.arcstore.protocol.Vote;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.Membership;
@@ -45,14 +45,14 @@ public final class ArcStateMachine {
     private final BufferedStore store;
     private final Counters counters;
     private final ArcDamage damage = new ArcDamage();
-    private final RecordedResults results;
+    private final DeduplicationTable results;
 
     private final WriteSample writeSample = new WriteSample();
     private final TransactionRules transactionRules;
     private Keyspace keyspace;
     private Arc arc;
     private Membership membership;
-    private List<Arc> lastSplitPieces;
+    private List<Arc> lastSplitChildren;
     private long appliedIndex;
     private long appliedTerm;
     private long lastVersion;
@@ -68,11 +68,11 @@ public final class ArcStateMachine {
         this.counters = context.counters();
 
         this.keyspace = keyspace;
-        this.results = new RecordedResults(
-                context.options().maxRecordedResults(), state.evictedIndex(), state.evictedKeyIndex());
+        this.results = new DeduplicationTable(
+                context.options().maxDeduplicationEntries(), state.evictedIndex(), state.evictedKeyIndex());
         this.arc = state.arc();
         this.membership = state.membership();
-        this.lastSplitPieces = state.lastSplitPieces();
+        this.lastSplitChildren = state.lastSplitChildren();
         this.appliedIndex = state.appliedIndex();
         this.appliedTerm = state.appliedTerm();
         this.lastVersion = state.lastVersion();
@@ -88,7 +88,7 @@ public final class ArcStateMachine {
                 lastVersion,
                 results.getEvictedIndex(),
                 results.getEvictedKeyIndex(),
-                lastSplitPieces,
+                lastSplitChildren,
                 getTransactions());
     }
 
@@ -113,7 +113,7 @@ public final class ArcStateMachine {
         return damage;
     }
 
-    public RecordedResults getResults() {
+    public DeduplicationTable getResults() {
         return results;
     }
 
@@ -178,10 +178,10 @@ public final class ArcStateMachine {
      * Applies the next entry, whose decoded command is {@code command}. Returns null, having changed nothing, if it
      * exceeds the limits of {@code workingSet}.
      *
-     * @param pieceConsumer receives the state of each arc that a split creates
+     * @param childArcConsumer receives the state of each arc that a split creates
      */
     public @Nullable Outcome apply(
-            Entry entry, @Nullable Command command, WorkingSet workingSet, Consumer<ArcState> pieceConsumer) {
+            Entry entry, @Nullable Command command, WorkingSet workingSet, Consumer<ArcState> childArcConsumer) {
         Outcome outcome;
         try {
             outcome = switch (command) {
@@ -199,7 +199,7 @@ public final class ArcStateMachine {
                 case Command.BeginComparison _ -> new Outcome.Completed();
                 case Command.AdvanceVersion advance -> advanceVersion(advance);
                 case SetFence setFence -> applyFence(setFence.fence());
-                case SplitArc splitArc -> applySplit(splitArc.split(), entry.term(), workingSet, pieceConsumer);
+                case SplitArc splitArc -> applySplit(splitArc.split(), entry.term(), workingSet, childArcConsumer);
                 case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);
                 case PrepareTransaction prepare -> transactionRules.prepare(prepare, workingSet);
                 case DecideTransaction decide -> transactionRules.decide(decide, workingSet);
@@ -236,7 +236,7 @@ public final class ArcStateMachine {
                             + write.arcEpoch(),
                     false);
         }
-        if (write.floorIndex() < results.getEvictedIndex()) {
+        if (write.lowWatermark() < results.getEvictedIndex()) {
             return new Outcome.Refused(
                     ErrorCode.STALE_FLOOR,
                     "arc " + arc.id() + " has evicted the results up to index " + results.getEvictedIndex(),
@@ -272,7 +272,7 @@ public final class ArcStateMachine {
     public void register(Usage estimate) {
         store.add(
                 new StoreOperation.TrackUsage(
-                        arc.id(), keyspace.lane(), arc.extent().interval(), estimate),
+                        arc.id(), keyspace.keyPrefix(), arc.extent().interval(), estimate),
                 0);
         scheduleStore();
     }
@@ -288,7 +288,7 @@ public final class ArcStateMachine {
         deleteState();
         Interval splitOff = new Interval(
                 successor.arc.extent().interval().end(), arc.extent().interval().end());
-        store.add(new StoreOperation.DeleteInterval(arc.id(), keyspace.lane(), splitOff), 0);
+        store.add(new StoreOperation.DeleteInterval(arc.id(), keyspace.keyPrefix(), splitOff), 0);
         successor.register(store.getUsage(arc.id()));
     }
 
@@ -304,7 +304,7 @@ public final class ArcStateMachine {
         store.add(new StoreOperation.UntrackUsage(arc.id()), 0);
         store.add(
                 new StoreOperation.DeleteInterval(
-                        arc.id(), arc.extent().getLane(), arc.extent().interval()),
+                        arc.id(), arc.extent().getKeyPrefix(), arc.extent().interval()),
                 0);
     }
 
@@ -361,7 +361,7 @@ public final class ArcStateMachine {
         return recordResult(write.id(), apply.timeMillis(), new Outcome.Applied(lastVersion));
     }
 
-    Outcome recordFailure(RequestId id, long timeMillis, Vote.Failure failure) {
+    Outcome recordFailure(RequestId id, long timeMillis, PrepareResult.Failure failure) {
         return recordResult(id, timeMillis, new Outcome.Refused(failure.code(), failure.message(), true));
     }
 
@@ -410,23 +410,23 @@ public final class ArcStateMachine {
         return new Outcome.Completed();
     }
 
-    private Outcome applySplit(Split split, long term, WorkingSet workingSet, Consumer<ArcState> pieceConsumer) {
+    private Outcome applySplit(Split split, long term, WorkingSet workingSet, Consumer<ArcState> childArcConsumer) {
         if (split.epoch() <= arc.splitEpoch() || getTransactions().isOpen()) {
             return new Outcome.Completed();
         }
         long splitIndex = appliedIndex + 1;
         List<Extent> extents = SplitExtents.divide(arc.extent(), split, workingSet.getLastPosition());
-        List<Arc> pieces = new ArrayList<>();
+        List<Arc> childArcs = new ArrayList<>();
         for (Extent extent : extents.subList(1, extents.size())) {
-            pieces.add(arc.createPiece(split.firstArcId() + pieces.size(), extent, splitIndex, split.epoch()));
+            childArcs.add(arc.createChildArc(split.firstArcId() + childArcs.size(), extent, splitIndex, split.epoch()));
         }
-        arc = arc.createPiece(arc.id(), extents.getFirst(), splitIndex, split.epoch());
-        lastSplitPieces = pieces;
+        arc = arc.createChildArc(arc.id(), extents.getFirst(), splitIndex, split.epoch());
+        lastSplitChildren = childArcs;
         changeCount++;
         counters.increment(Counter.SPLITS);
-        for (Arc piece : pieces) {
-            pieceConsumer.accept(new ArcState(
-                    piece,
+        for (Arc childArc : childArcs) {
+            childArcConsumer.accept(new ArcState(
+                    childArc,
                     membership,
                     splitIndex,
                     term,

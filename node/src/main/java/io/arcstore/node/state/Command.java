@@ -9,9 +9,9 @@ import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.TransactionId;
-import io.arcstore.protocol.Vote;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Voter;
 import java.util.List;
@@ -44,7 +44,7 @@ public sealed interface Command {
     @Tag(44540)
     record SplitArc(Split split, Voter leader) implements Command {}
 
-    /** On the home arc: opens one transaction for those of the cross-arc {@code writes} of one root that have no result. */
+    /** On the coordinator arc: opens one transaction for those of the cross-arc {@code writes} of one root that have no result. */
     @Tag(61968)
     record BeginTransaction(long timeMillis, List<Request.Write> writes) implements Command {}
 
@@ -52,23 +52,23 @@ public sealed interface Command {
     @Tag(53310)
     record PrepareTransaction(TransactionId id, Extent extent, List<List<Mutation>> writes) implements Command {}
 
-    /** On the home arc: evaluates its own part and decides, given the combined vote of the participants. */
+    /** On the coordinator arc: evaluates its own part and decides, given the combined vote of the participants. */
     @Tag(26874)
-    record DecideTransaction(TransactionId id, long timeMillis, Vote vote) implements Command {}
+    record DecideTransaction(TransactionId id, long timeMillis, PrepareResult prepareResult) implements Command {}
 
     /** On a participant: applies its part of the committed writes, and discards the rest. */
     @Tag(24508)
     record FinishTransaction(TransactionId id, Extent extent, Decision decision) implements Command {}
 
-    /** On the home arc: closes the transaction, after every participant has finished. */
+    /** On the coordinator arc: closes the transaction, after every participant has finished. */
     @Tag(27471)
     record ForgetTransaction(TransactionId id) implements Command {}
 
-    /** On a piece other than the home arc: adds {@code interval} to its {@link Seals}, if it is empty and not locked. */
+    /** On a partition other than the coordinator arc: adds {@code interval} to its {@link Seals}, if it is empty and not locked. */
     @Tag(24930)
     record SealInterval(Extent extent, Interval interval) implements Command {}
 
-    /** On the home arc: opens a transaction that changes no document, with the piece at {@code position}. */
+    /** On the coordinator arc: opens a transaction that changes no document, with the partition at {@code position}. */
     @Tag(6397)
     record BeginUnsealing(Position root, Position position) implements Command {}
 

@@ -10,7 +10,7 @@ import io.arcstore.model.PositionCodec;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.json.JsonDocuments;
 import io.arcstore.protocol.Mutation;
-import io.arcstore.protocol.Vote;
+import io.arcstore.protocol.PrepareResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -32,7 +32,7 @@ public final class MutationEvaluator {
     private long patchedBytes;
 
     /** {@code effects} are the puts and deletes of each write before the one that fails. */
-    record Evaluation(List<List<Mutation>> effects, Vote.@Nullable Failure failure) {}
+    record Evaluation(List<List<Mutation>> effects, PrepareResult.@Nullable Failure failure) {}
 
     /** {@code json} is null if the document is absent or only its version is loaded. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -78,7 +78,8 @@ public final class MutationEvaluator {
                 } catch (ArcstoreException failure) {
                     String message = describePosition(mutation.position()) + " " + failure.getMessage();
                     effects.removeLast();
-                    return new Evaluation(effects, new Vote.Failure(mutationIndex, failure.getCode(), message));
+                    return new Evaluation(
+                            effects, new PrepareResult.Failure(mutationIndex, failure.getCode(), message));
                 }
                 mutationIndex++;
             }

@@ -1,8 +1,8 @@
 package io.arcstore.node.state;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.Vote;
 import java.util.List;
 
 /** What the proposer of a command learns. */
@@ -10,7 +10,7 @@ public sealed interface Outcome {
     /** The write is applied with {@code version}. */
     record Applied(long version) implements Outcome {}
 
-    /** See {@link Response.Refusal}. */
+    /** See {@link Response.ErrorResponse}. */
     record Refused(ErrorCode code, String message, boolean isFinal) implements Outcome {}
 
     /** The command has no result yet because a transaction is open, perhaps its own. It can be proposed again later. */
@@ -20,7 +20,7 @@ public sealed interface Outcome {
     record PerWrite(List<Outcome> outcomes) implements Outcome {}
 
     /** The participant is prepared. */
-    record Voted(Vote vote) implements Outcome {}
+    record Voted(PrepareResult prepareResult) implements Outcome {}
 
     /** A command without a result is applied. */
     record Completed() implements Outcome {}

@@ -123,7 +123,7 @@ final class ResultRing {
         appendFields(new long[] {idHigh, idLow, index, timeMillis, result}, 0);
     }
 
-    /** Fills this empty ring from {@code source} by array copies, since a split does so for each piece on the event loop. */
+    /** Fills this empty ring from {@code source} by array copies, since a split does so for each child arc on the event loop. */
     void copyFrom(ResultRing source) {
         allocator = source.allocator;
         ring = copyBuffer(source.ring);

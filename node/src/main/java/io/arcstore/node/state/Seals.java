@@ -11,9 +11,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The intervals in which a piece is empty and refuses puts, so that reads across the pieces of its root can skip them.
- * It is replicated state. Only a committed transaction removes the seals, and the home arc decides every transaction,
- * so a reader learns from the home arc alone whether all seals that it knows still hold.
+ * The intervals in which a partition is empty and refuses puts, so that reads across the partitions of its root can skip them.
+ * It is replicated state. Only a committed transaction removes the seals, and the coordinator arc decides every transaction,
+ * so a reader learns from the coordinator arc alone whether all seals that it knows still hold.
  */
 public record Seals(List<Interval> intervals) {
     public static final Seals NONE = new Seals(List.of());
@@ -60,7 +60,7 @@ public record Seals(List<Interval> intervals) {
                         .toList());
     }
 
-    /** Returns the seals that a piece with {@code extent} inherits in a split. */
+    /** Returns the seals that a partition with {@code extent} inherits in a split. */
     public Seals restrictTo(Extent extent) {
         return new Seals(intervals.stream().filter(extent.interval()::overlaps).toList());
     }

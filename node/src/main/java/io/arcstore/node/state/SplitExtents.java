@@ -28,16 +28,16 @@ final class SplitExtents {
     }
 
     private static List<Extent> divideAtBoundaries(Extent extent, List<Position> boundaries) {
-        List<Extent> pieces = new ArrayList<>();
+        List<Extent> childArcs = new ArrayList<>();
         Position start = extent.interval().start();
         for (Position boundary : boundaries) {
             if (start.isBefore(boundary) && boundary.isBefore(extent.interval().end())) {
-                pieces.add(new Extent(new Interval(start, boundary), extent.stripe()));
+                childArcs.add(new Extent(new Interval(start, boundary), extent.stripe()));
                 start = boundary;
             }
         }
-        pieces.add(new Extent(new Interval(start, extent.interval().end()), extent.stripe()));
-        return pieces;
+        childArcs.add(new Extent(new Interval(start, extent.interval().end()), extent.stripe()));
+        return childArcs;
     }
 
     private static List<Extent> divideIntoStripes(
@@ -55,17 +55,17 @@ final class SplitExtents {
         if (extent.stripe() != null || tail.isEmpty() || !whole.start().isBefore(tailStart)) {
             return List.of(extent);
         }
-        List<Extent> pieces = new ArrayList<>();
+        List<Extent> childArcs = new ArrayList<>();
         Interval root = Interval.ofRootHash(split.collection());
-        pieces.addAll(
+        childArcs.addAll(
                 divideAtBoundaries(new Extent(new Interval(whole.start(), tailStart), null), List.of(root.start())));
         for (int index = 0; index < split.stripeCount(); index++) {
-            pieces.add(new Extent(tail, new Stripe(index, split.stripeCount(), collectionLength)));
+            childArcs.add(new Extent(tail, new Stripe(index, split.stripeCount(), collectionLength)));
         }
         if (tail.end().isBefore(whole.end())) {
-            pieces.addAll(
+            childArcs.addAll(
                     divideAtBoundaries(new Extent(new Interval(tail.end(), whole.end()), null), List.of(root.end())));
         }
-        return pieces;
+        return childArcs;
     }
 }

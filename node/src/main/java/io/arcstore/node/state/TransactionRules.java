@@ -11,10 +11,10 @@ import io.arcstore.node.state.Transactions.Coordinated;
 import io.arcstore.node.state.Transactions.Prepared;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.TransactionId;
-import io.arcstore.protocol.Vote;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,11 +22,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log entries of two-phase commit, for writes that span the pieces of a split root.
+ * The log entries of two-phase commit, for writes that span the participants of a split root.
  *
- * <p>The home arc logs the write, every other piece prepares, the home arc decides, the pieces finish, and the home arc
- * forgets. The write takes effect at the decision: the other pieces are locked from before it until they have applied
- * their parts. Each step is idempotent and is in a log, so a new leader of the home arc continues where the last one
+ * <p>The coordinator arc logs the write, every other participant prepares, the coordinator arc decides, the participants finish, and the coordinator arc
+ * forgets. The write takes effect at the decision: the other participants are locked from before it until they have applied
+ * their parts. Each step is idempotent and is in a log, so a new leader of the coordinator arc continues where the last one
  * stopped. An arc neither splits nor changes its fence while it takes part.
  *
  * <p>A transaction carries a sequence of writes, which every arc evaluates in order. Those before the first failure on
@@ -82,7 +82,7 @@ final class TransactionRules {
         return new Outcome.Completed();
     }
 
-    /** A closed fence does not refuse it, since the sealed piece may be outside the drain. */
+    /** A closed fence does not refuse it, since the sealed participant may be outside the drain. */
     Outcome beginUnsealing(Command.BeginUnsealing begin, long index) {
         Arc arc = machine.getArc();
         if (!arc.extent().contains(begin.root())) {
@@ -126,7 +126,7 @@ final class TransactionRules {
         }
         Prepared prepared = transactions.prepared();
         if (prepared != null && prepared.id().equals(prepare.id())) {
-            return new Outcome.Voted(prepared.vote());
+            return new Outcome.Voted(prepared.prepareResult());
         }
         if (prepared != null || transactions.isFinished(prepare.id())) {
             return new Outcome.Refused(
@@ -136,17 +136,17 @@ final class TransactionRules {
         Evaluation evaluation = arc.fence().isClosed()
                 ? new Evaluation(
                         List.of(),
-                        new Vote.Failure(
+                        new PrepareResult.Failure(
                                 -1,
                                 ErrorCode.DRAINING,
                                 machine.createDrainingRefusal().message()))
                 : workingSet.evaluateWrites(prepare.writes(), arc.extent());
-        Vote vote = new Vote(machine.getLastVersion(), evaluation.failure());
+        PrepareResult prepareResult = new PrepareResult(machine.getLastVersion(), evaluation.failure());
         transactions = new Transactions(
                 transactions.coordinated(),
-                new Prepared(prepare.id(), vote, choosePreparedForm(prepare.writes(), evaluation.effects())),
+                new Prepared(prepare.id(), prepareResult, choosePreparedForm(prepare.writes(), evaluation.effects())),
                 transactions.lastFinished());
-        return new Outcome.Voted(vote);
+        return new Outcome.Voted(prepareResult);
     }
 
     Outcome decide(DecideTransaction decide, WorkingSet workingSet) {
@@ -156,12 +156,15 @@ final class TransactionRules {
         }
         Evaluation evaluation =
                 workingSet.evaluateWrites(open.getMutations(), machine.getArc().extent());
-        Vote vote = decide.vote().combine(new Vote(machine.getLastVersion(), evaluation.failure()));
-        Decision decision = new Decision(countValidWrites(open.writes(), vote.failure()), vote.lastVersion() + 1);
+        PrepareResult prepareResult =
+                decide.prepareResult().combine(new PrepareResult(machine.getLastVersion(), evaluation.failure()));
+        Decision decision =
+                new Decision(countValidWrites(open.writes(), prepareResult.failure()), prepareResult.lastVersion() + 1);
         if (decision.committedCount() > 0) {
             lastDecisionIndex = machine.getAppliedIndex() + 1;
         }
-        // Behind a closed fence the transaction only unseals a piece, and the version of this arc must not change.
+        // Behind a closed fence the transaction only unseals a participant, and the version of this arc must not
+        // change.
         if (!machine.getArc().fence().isClosed()) {
             applyCommitted(evaluation.effects(), decision, workingSet);
         }
@@ -169,8 +172,9 @@ final class TransactionRules {
             RequestId id = open.writes().get(index).id();
             if (index < decision.committedCount()) {
                 machine.recordResult(id, decide.timeMillis(), new Outcome.Applied(decision.firstVersion() + index));
-            } else if (vote.failure() != null && (index == 0 || vote.failure().mutationIndex() < 0)) {
-                machine.recordFailure(id, decide.timeMillis(), vote.failure());
+            } else if (prepareResult.failure() != null
+                    && (index == 0 || prepareResult.failure().mutationIndex() < 0)) {
+                machine.recordFailure(id, decide.timeMillis(), prepareResult.failure());
             }
         }
         setCoordinated(new Coordinated(open.id(), open.writes(), decision));
@@ -207,7 +211,7 @@ final class TransactionRules {
     }
 
     /**
-     * Returns what a participant keeps until it finishes. Small patches of many pieces could otherwise fill the heap with
+     * Returns what a participant keeps until it finishes. Small patches of many participants could otherwise fill the heap with
      * their results. The root is locked meanwhile, so a second evaluation has the same effects.
      */
     private static List<List<Mutation>> choosePreparedForm(List<List<Mutation>> writes, List<List<Mutation>> effects) {
@@ -231,7 +235,7 @@ final class TransactionRules {
         }
     }
 
-    private static int countValidWrites(List<Request.Write> writes, Vote.@Nullable Failure failure) {
+    private static int countValidWrites(List<Request.Write> writes, PrepareResult.@Nullable Failure failure) {
         int mutationCount = 0;
         for (int index = 0; index < writes.size(); index++) {
             mutationCount += writes.get(index).mutations().size();
@@ -242,7 +246,7 @@ final class TransactionRules {
         return writes.size();
     }
 
-    /** The caller must also reach the pieces that were split from this arc. */
+    /** The caller must also reach the participants that were split from this arc. */
     Outcome createSplitRefusal() {
         return new Outcome.Refused(
                 ErrorCode.STALE_EPOCH, "arc " + machine.getArc().id() + " has been split", false);

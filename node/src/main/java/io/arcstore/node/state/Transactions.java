@@ -2,16 +2,16 @@ package io.arcstore.node.state;
 
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.TransactionId;
-import io.arcstore.protocol.Vote;
 import io.arcstore.raft.Entry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of an arc in writes that span arcs. The home arc of a root, which holds the position of the root itself, runs
- * one transaction at a time, so they cannot deadlock. Any other piece starts inside the root, and an arc starts inside
+ * The part of an arc in writes that span arcs. The coordinator arc of a root, which holds the position of the root itself, runs
+ * one transaction at a time, so they cannot deadlock. Any other partition starts inside the root, and an arc starts inside
  * one root at most, so it takes part in one transaction at a time.
  *
  * @param lastFinished makes a delayed prepare harmless
@@ -22,7 +22,7 @@ public record Transactions(
         @Nullable TransactionId lastFinished) {
     public static final Transactions NONE = new Transactions(null, null, null);
 
-    /** A transaction on its home arc. Its {@code writes} take effect in order, each atomically. */
+    /** A transaction on its coordinator arc. Its {@code writes} take effect in order, each atomically. */
     public record Coordinated(
             TransactionId id,
             List<Request.Write> writes,
@@ -40,7 +40,7 @@ public record Transactions(
      * A transaction on a participant. {@code effects} are the puts and deletes of each valid write or, if they include a
      * patch, those writes as they were requested.
      */
-    public record Prepared(TransactionId id, Vote vote, List<List<Mutation>> effects) {
+    public record Prepared(TransactionId id, PrepareResult prepareResult, List<List<Mutation>> effects) {
         boolean hasPatch() {
             return effects.stream().flatMap(List::stream).anyMatch(effect -> effect.kind() == Mutation.Kind.PATCH);
         }
@@ -67,7 +67,7 @@ public record Transactions(
                         retry.arcId(),
                         retry.arcEpoch(),
                         retry.id(),
-                        retry.floorIndex(),
+                        retry.lowWatermark(),
                         retry.isRetry(),
                         true,
                         retry.root(),

@@ -118,7 +118,7 @@ public final class WorkingSet {
                 store,
                 keyspace,
                 lastPositionQuery == null ? getPositions().stream() : Stream.of(lastPositionQuery.start()),
-                view -> load(view, keyspace.lane()),
+                view -> load(view, keyspace.keyPrefix()),
                 callback);
     }
 
@@ -133,7 +133,7 @@ public final class WorkingSet {
                 keyspace,
                 deferred.writes().stream().flatMap(List::stream).map(Mutation::position),
                 view -> offLoopEvaluation = new MutationEvaluator(
-                                position -> Document.of(view.findDocument(keyspace.lane(), position)), _ -> true)
+                                position -> Document.of(view.findDocument(keyspace.keyPrefix(), position)), _ -> true)
                         .evaluateWrites(deferred.writes(), deferred.extent()),
                 callback);
     }
@@ -197,14 +197,14 @@ public final class WorkingSet {
         return keepsJson == needsJson && readBytes < MAX_READ_BYTES;
     }
 
-    private void load(StoreView view, int lane) {
+    private void load(StoreView view, int keyPrefix) {
         for (Position position : getPositions()) {
-            if (!documents.containsKey(position) && !addDocument(position, view.findDocument(lane, position))) {
+            if (!documents.containsKey(position) && !addDocument(position, view.findDocument(keyPrefix, position))) {
                 break;
             }
         }
         if (lastPositionQuery != null) {
-            try (DocumentCursor cursor = view.openCursor(lane, lastPositionQuery, true)) {
+            try (DocumentCursor cursor = view.openCursor(keyPrefix, lastPositionQuery, true)) {
                 lastPosition = cursor.advance();
             }
         }
@@ -217,7 +217,7 @@ public final class WorkingSet {
             Consumer<StoreView> task,
             Consumer<Boolean> callback) {
         store.readRoots(
-                keyspace.lane(),
+                keyspace.keyPrefix(),
                 positions.mapToLong(Position::getRootHash).distinct().toArray(),
                 DamagedDataException.catchIn(view -> {
                     task.accept(view);

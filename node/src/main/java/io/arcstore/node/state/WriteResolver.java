@@ -70,7 +70,7 @@ public final class WriteResolver {
                 write.arcId(),
                 write.arcEpoch(),
                 write.id(),
-                write.floorIndex(),
+                write.lowWatermark(),
                 write.isRetry(),
                 false,
                 write.root(),

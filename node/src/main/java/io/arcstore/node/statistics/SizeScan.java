@@ -7,7 +7,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.Usage;
-import io.arcstore.protocol.SurveyResponse;
+import io.arcstore.protocol.StatisticsResponse;
 import io.arcstore.storage.api.DocumentCursor;
 import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ final class SizeScan {
     /** Returns whether the scan has reached the end of the arc. */
     boolean scanChunk(StoreView view) {
         Interval remaining = new Interval(nextStart, arc.extent().interval().end());
-        try (DocumentCursor cursor = view.openCursor(arc.extent().getLane(), remaining, false)) {
+        try (DocumentCursor cursor = view.openCursor(arc.extent().getKeyPrefix(), remaining, false)) {
             long scannedBytes = 0;
             for (Position position = cursor.advance(); position != null; position = cursor.advance()) {
                 if (scannedBytes >= CHUNK_BYTES) {
@@ -63,9 +63,9 @@ final class SizeScan {
         return true;
     }
 
-    SurveyResponse.SizeSurvey createSurvey() {
+    StatisticsResponse.SizeStatistics createStatistics() {
         Position root = largest == null ? null : PositionSamples.getRoot(largest, rootDepths);
-        return new SurveyResponse.SizeSurvey(
+        return new StatisticsResponse.SizeStatistics(
                 arc,
                 arcUsage,
                 root,

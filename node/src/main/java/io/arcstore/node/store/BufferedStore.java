@@ -114,14 +114,14 @@ public final class BufferedStore {
 
     /** Returns a keyspace that shares no cache entry with an earlier one. */
     public Keyspace createKeyspace(Arc arc) {
-        return new Keyspace(arc.id(), arc.extent().getLane(), ++lastCacheId);
+        return new Keyspace(arc.id(), arc.extent().getKeyPrefix(), ++lastCacheId);
     }
 
     public void putDocument(Keyspace keyspace, StoredDocument document) {
         change(
                 keyspace,
                 document.position(),
-                new PutDocument(keyspace.arcId(), keyspace.lane(), document),
+                new PutDocument(keyspace.arcId(), keyspace.keyPrefix(), document),
                 document.getByteCount());
     }
 
@@ -129,7 +129,7 @@ public final class BufferedStore {
         change(
                 keyspace,
                 position,
-                new DeleteDocument(keyspace.arcId(), keyspace.lane(), position),
+                new DeleteDocument(keyspace.arcId(), keyspace.keyPrefix(), position),
                 position.bytes().length);
     }
 
@@ -138,7 +138,7 @@ public final class BufferedStore {
         change(
                 keyspace,
                 position,
-                new DeleteInterval(keyspace.arcId(), keyspace.lane(), interval),
+                new DeleteInterval(keyspace.arcId(), keyspace.keyPrefix(), interval),
                 position.bytes().length);
     }
 
@@ -171,7 +171,7 @@ public final class BufferedStore {
     }
 
     /** Returns whether the unwritten bytes exceed {@code shareOfLimit} of their limit, so that the caller should wait. */
-    public boolean isBackedUp(double shareOfLimit) {
+    public boolean isOverCapacity(double shareOfLimit) {
         return unwrittenBytes > shareOfLimit * maxUnwrittenBytes;
     }
 
@@ -202,7 +202,7 @@ public final class BufferedStore {
 
     /** Starts a bulk load, which bypasses the cache. Its documents may be read only after a {@link #flush}. */
     public DocumentImport startImport(Arc arc) {
-        return store.startImport(arc.id(), arc.extent().getLane());
+        return store.startImport(arc.id(), arc.extent().getKeyPrefix());
     }
 
     public boolean hasDamage() {
@@ -243,12 +243,13 @@ public final class BufferedStore {
             Consumer<Optional<ScanOutcome>> callback) {
         Consumer<List<KnownInterval>> cacheFiller = cache.startFill(keyspace, rootHash);
         readRoots(
-                keyspace.lane(),
+                keyspace.keyPrefix(),
                 new long[] {rootHash},
                 DamagedDataException.catchIn(view -> {
                     List<KnownInterval> knownIntervals = new ArrayList<>();
                     return new CacheFill(
-                            ScanExecutor.runScans(view, keyspace.lane(), scans, limit, knownIntervals), knownIntervals);
+                            ScanExecutor.runScans(view, keyspace.keyPrefix(), scans, limit, knownIntervals),
+                            knownIntervals);
                 }),
                 fill -> {
                     cacheFiller.accept(fill.map(CacheFill::knownIntervals).orElse(List.of()));
@@ -257,16 +258,16 @@ public final class BufferedStore {
     }
 
     /**
-     * Runs {@code task} on a view of {@code lane} that has every change so far to the roots with the distinct
+     * Runs {@code task} on a view of {@code keyPrefix} that has every change so far to the roots with the distinct
      * {@code rootHashes}, and perhaps later changes.
      */
-    public <T> void readRoots(int lane, long[] rootHashes, Function<StoreView, T> task, Consumer<T> callback) {
+    public <T> void readRoots(int keyPrefix, long[] rootHashes, Function<StoreView, T> task, Consumer<T> callback) {
         List<RootChanges> changes = new ArrayList<>(0);
         openBatch.collectChanges(rootHashes, changes);
         boolean isOverlayLarge = changes.stream().anyMatch(root -> root.count() > MAX_OVERLAY_CHANGES);
         unwrittenBatches.reversed().forEach(batch -> batch.collectChanges(rootHashes, changes));
         store.readVersioned(
-                (view, batchCount) -> task.apply(OverlayView.create(view, batchCount, lane, changes)), callback);
+                (view, batchCount) -> task.apply(OverlayView.create(view, batchCount, keyPrefix, changes)), callback);
         if (isOverlayLarge) {
             submit();
         }

@@ -17,26 +17,26 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One lane of a view of the store, with changes on top that the store has not written yet. */
+/** One key prefix of a view of the store, with changes on top that the store has not written yet. */
 final class OverlayView implements StoreView {
     private final StoreView stored;
-    private final int lane;
+    private final int keyPrefix;
     /** The last change of each document, which is empty for a deletion. It overrides {@link #deletedIntervals}. */
     private final NavigableMap<Position, Optional<StoredDocument>> documents = new TreeMap<>();
 
     private final IntervalSet deletedIntervals = new IntervalSet();
 
-    private OverlayView(StoreView stored, int lane) {
+    private OverlayView(StoreView stored, int keyPrefix) {
         this.stored = stored;
-        this.lane = lane;
+        this.keyPrefix = keyPrefix;
     }
 
     /** Adds those of {@code changes}, newest batch first, that follow the {@code batchCount} batches in {@code stored}. */
-    static StoreView create(StoreView stored, long batchCount, int lane, List<RootChanges> changes) {
-        OverlayView overlay = new OverlayView(stored, lane);
+    static StoreView create(StoreView stored, long batchCount, int keyPrefix, List<RootChanges> changes) {
+        OverlayView overlay = new OverlayView(stored, keyPrefix);
         for (RootChanges newest : changes) {
             for (RootChanges node = newest; node != null && node.batchNumber() > batchCount; node = node.earlier()) {
-                if (node.last().lane() == lane) {
+                if (node.last().keyPrefix() == keyPrefix) {
                     overlay.addEarlierChange(node.last());
                 }
             }
@@ -45,33 +45,34 @@ final class OverlayView implements StoreView {
     }
 
     @Override
-    public @Nullable StoredDocument findDocument(int documentLane, Position position) {
-        checkLane(documentLane);
+    public @Nullable StoredDocument findDocument(int documentKeyPrefix, Position position) {
+        checkKeyPrefix(documentKeyPrefix);
         Optional<StoredDocument> changed = documents.get(position);
         if (changed != null) {
             return changed.orElse(null);
         }
-        return deletedIntervals.findContaining(position) == null ? stored.findDocument(lane, position) : null;
+        return deletedIntervals.findContaining(position) == null ? stored.findDocument(keyPrefix, position) : null;
     }
 
     @Override
-    public DocumentCursor openCursor(int cursorLane, Interval interval, boolean isDescending) {
-        checkLane(cursorLane);
+    public DocumentCursor openCursor(int cursorKeyPrefix, Interval interval, boolean isDescending) {
+        checkKeyPrefix(cursorKeyPrefix);
         var changes = documents.subMap(interval.start(), true, interval.end(), false);
         return new MergingCursor(
-                stored.openCursor(lane, interval, isDescending),
+                stored.openCursor(keyPrefix, interval, isDescending),
                 isDescending ? changes.descendingMap() : changes,
                 isDescending);
     }
 
     @Override
-    public @Nullable Interval findDamagedInterval(int intervalLane, Interval interval) {
-        return stored.findDamagedInterval(intervalLane, interval);
+    public @Nullable Interval findDamagedInterval(int intervalKeyPrefix, Interval interval) {
+        return stored.findDamagedInterval(intervalKeyPrefix, interval);
     }
 
-    private void checkLane(int requestedLane) {
-        if (requestedLane != lane) {
-            throw new IllegalArgumentException("lane is " + requestedLane + "; this view holds only lane " + lane);
+    private void checkKeyPrefix(int requestedKeyPrefix) {
+        if (requestedKeyPrefix != keyPrefix) {
+            throw new IllegalArgumentException(
+                    "key prefix is " + requestedKeyPrefix + "; this view holds only key prefix " + keyPrefix);
         }
     }
 

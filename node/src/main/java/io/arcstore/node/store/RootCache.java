@@ -92,6 +92,6 @@ final class RootCache {
 
     /** For one root hash, distinct cache ids give distinct keys. Distinct roots that share a key hold disjoint intervals. */
     private static long getKey(Keyspace keyspace, long rootHash) {
-        return rootHash + keyspace.cacheId() * (Stripe.MAX_COUNT + 1) + keyspace.lane();
+        return rootHash + keyspace.cacheId() * (Stripe.MAX_COUNT + 1) + keyspace.keyPrefix();
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ScanExecutor {
 
     private final StoreView view;
-    private final int lane;
+    private final int keyPrefix;
     private final @Nullable List<KnownInterval> knownIntervals;
     private long remainingBytes;
     private long knownBytes;
@@ -28,27 +28,31 @@ public final class ScanExecutor {
     record KnownInterval(Interval interval, List<StoredDocument> documents) {}
 
     /** If {@code knownIntervals} is given, the executor adds to it each interval that it has seen completely, or none if the cache would not take them. */
-    ScanExecutor(StoreView view, int lane, long maxBytes, @Nullable List<KnownInterval> knownIntervals) {
+    ScanExecutor(StoreView view, int keyPrefix, long maxBytes, @Nullable List<KnownInterval> knownIntervals) {
         this.view = view;
-        this.lane = lane;
+        this.keyPrefix = keyPrefix;
         this.remainingBytes = maxBytes;
         this.knownIntervals = knownIntervals;
     }
 
     /** Runs {@code scans}. They stop at the first document that starts after {@code maxBytes} in total. */
-    public static List<ScanResult> runScans(StoreView view, int lane, List<Scan> scans, long maxBytes) {
-        return new ScanExecutor(view, lane, maxBytes, null).run(scans);
+    public static List<ScanResult> runScans(StoreView view, int keyPrefix, List<Scan> scans, long maxBytes) {
+        return new ScanExecutor(view, keyPrefix, maxBytes, null).run(scans);
     }
 
     /** Runs {@code scans}, and reads at most one document beyond what {@code limit} allows. */
-    public static ScanOutcome runScans(StoreView view, int lane, List<Scan> scans, ScanLimit limit) {
-        return runScans(view, lane, scans, limit, null);
+    public static ScanOutcome runScans(StoreView view, int keyPrefix, List<Scan> scans, ScanLimit limit) {
+        return runScans(view, keyPrefix, scans, limit, null);
     }
 
     static ScanOutcome runScans(
-            StoreView view, int lane, List<Scan> scans, ScanLimit limit, @Nullable List<KnownInterval> knownIntervals) {
+            StoreView view,
+            int keyPrefix,
+            List<Scan> scans,
+            ScanLimit limit,
+            @Nullable List<KnownInterval> knownIntervals) {
         long stopBytes = Math.min(limit.stopBytes(), limit.maxBytes() + 1);
-        ScanExecutor executor = new ScanExecutor(view, lane, stopBytes, knownIntervals);
+        ScanExecutor executor = new ScanExecutor(view, keyPrefix, stopBytes, knownIntervals);
         List<ScanResult> results = executor.run(scans);
         long byteCount = stopBytes - executor.remainingBytes;
         return byteCount > limit.maxBytes() ? new ScanOutcome.TooLarge(byteCount) : new ScanOutcome.Results(results);
@@ -81,14 +85,14 @@ public final class ScanExecutor {
                 && scan.limit() > 0
                 && remainingBytes > 0
                 && scan.maxSegmentCount() >= Limits.MAX_COORDINATE_SEGMENTS) {
-            StoredDocument document = view.findDocument(lane, interval.start());
+            StoredDocument document = view.findDocument(keyPrefix, interval.start());
             List<StoredDocument> documents = document == null ? List.of() : List.of(countBytes(document));
             if (knownIntervals != null) {
                 addKnownInterval(knownIntervals, new KnownInterval(interval, documents));
             }
             return new ScanResult(documents, false);
         }
-        try (DocumentCursor cursor = view.openCursor(lane, interval, scan.isDescending())) {
+        try (DocumentCursor cursor = view.openCursor(keyPrefix, interval, scan.isDescending())) {
             return iterate(scan, cursor);
         }
     }

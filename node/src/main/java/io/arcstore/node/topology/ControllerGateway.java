@@ -14,8 +14,8 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.read.ReadBarrier;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.Refusals;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ErrorResponses;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PeerMessage;
@@ -30,11 +30,11 @@ import java.util.random.RandomGenerator;
 /** Runs the controller, the status reporter and the relays on a node, and routes the requests for the controller. */
 public final class ControllerGateway implements ControllerHost {
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final TopologyService topologyService;
     private final ReadConfirmer confirmer;
     private final Supplier<Response.NodeStatus> statusSupplier;
-    private final Refusals refusals;
+    private final ErrorResponses errorResponses;
     private final ControllerStore store;
     private final ReportRelay reportRelay;
     private final StatusRelay statusRelay;
@@ -43,7 +43,7 @@ public final class ControllerGateway implements ControllerHost {
 
     public ControllerGateway(
             NodeContext context,
-            ReplicaSet replicas,
+            ReplicaRegistry replicas,
             TopologyService topologyService,
             ReadConfirmer confirmer,
             Supplier<Response.NodeStatus> statusSupplier) {
@@ -52,7 +52,7 @@ public final class ControllerGateway implements ControllerHost {
         this.topologyService = topologyService;
         this.confirmer = confirmer;
         this.statusSupplier = statusSupplier;
-        this.refusals = new Refusals(context, replicas);
+        this.errorResponses = new ErrorResponses(context, replicas);
         this.store = new ControllerStore(context, replicas, topologyService);
         this.reportRelay = new ReportRelay(this);
         this.statusRelay = new StatusRelay(this);
@@ -91,7 +91,7 @@ public final class ControllerGateway implements ControllerHost {
         if (term == 0
                 && (request instanceof ControllerRequest.SubmitReports
                         || request instanceof ControllerRequest.ConfirmTopology)) {
-            refusals.relayOrRefuse(Arc.CONTROLLER_ID, null, request, responder);
+            errorResponses.relayOrRefuse(Arc.CONTROLLER_ID, null, request, responder);
         } else if (replica == null || term == 0) {
             responder.accept(createNotLeader());
         } else if (request instanceof ControllerRequest.ConfirmTopology confirm) {
@@ -178,6 +178,6 @@ public final class ControllerGateway implements ControllerHost {
     }
 
     private Response createNotLeader() {
-        return refusals.createNotOwner(Arc.CONTROLLER_ID, null, "does not lead the controller,");
+        return errorResponses.createNotOwner(Arc.CONTROLLER_ID, null, "does not lead the controller,");
     }
 }

@@ -11,7 +11,7 @@ import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
@@ -39,7 +39,7 @@ public final class ControllerStore {
     private static final Position HEADER_POSITION = createPosition(-1);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final TopologyService topologyService;
     /** The Raft term for which the stored topology is loaded or being loaded. */
     private long raftTerm;
@@ -50,7 +50,7 @@ public final class ControllerStore {
     private long loadCount;
     private boolean isLoaded;
 
-    public ControllerStore(NodeContext context, ReplicaSet replicas, TopologyService topologyService) {
+    public ControllerStore(NodeContext context, ReplicaRegistry replicas, TopologyService topologyService) {
         this.topologyService = topologyService;
         this.context = context;
         this.replicas = replicas;

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * after a restart of all its owners. Proof that another history supersedes this one also stops the node from serving.
  */
 public final class HistoryGuard {
-    private static final long SURVEY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** An election that has given up during the survey is repeated within this time. */
+    /** An election that has given up during the poll is repeated within this time. */
     private static final long CLEARANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long OVERRIDE_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -42,7 +42,7 @@ public final class HistoryGuard {
     private @Nullable History rivalHistory;
 
     private boolean hasRivalTopology;
-    private boolean isSurveying;
+    private boolean isPolling;
     private Runnable onCleared = () -> {};
     private long clearanceEndNanos;
     private long overrideEndNanos;
@@ -101,7 +101,7 @@ public final class HistoryGuard {
         }
         if (rivalHistory == null && history.supersedes(own.getHistory())) {
             rivalHistory = history;
-            listOtherMemberIds().forEach(nodeId -> context.calls().call(nodeId, report, SURVEY_TIMEOUT_NANOS, _ -> {}));
+            listOtherMemberIds().forEach(nodeId -> context.calls().call(nodeId, report, POLL_TIMEOUT_NANOS, _ -> {}));
         } else if (history.epoch() > reportedHistory.epoch() && !history.divergesFrom(own.getHistory())) {
             reportedHistory = history;
         }
@@ -144,15 +144,15 @@ public final class HistoryGuard {
             return;
         }
         onCleared = task;
-        if (!isSurveying) {
-            isSurveying = true;
+        if (!isPolling) {
+            isPolling = true;
             List<String> memberIds = context.topology().get().getCluster().members().stream()
                     .map(Member::id)
                     .toList();
             // The second round has what clients have reported while the first waited for silent members.
             collectStatuses(
                     memberIds,
-                    first -> collectStatuses(List.copyOf(first.keySet()), second -> finishSurvey(second, loggedEpoch)));
+                    first -> collectStatuses(List.copyOf(first.keySet()), second -> finishPoll(second, loggedEpoch)));
         }
     }
 
@@ -164,7 +164,7 @@ public final class HistoryGuard {
             callback.accept(statuses);
         }
         for (String nodeId : nodeIds) {
-            context.calls().call(nodeId, new Request.GetNodeStatus(), SURVEY_TIMEOUT_NANOS, response -> {
+            context.calls().call(nodeId, new Request.GetNodeStatus(), POLL_TIMEOUT_NANOS, response -> {
                 if (response instanceof Response.NodeStatus status) {
                     statuses.put(nodeId, status);
                 }
@@ -176,8 +176,8 @@ public final class HistoryGuard {
         }
     }
 
-    private void finishSurvey(Map<String, Response.NodeStatus> statuses, long loggedEpoch) {
-        isSurveying = false;
+    private void finishPoll(Map<String, Response.NodeStatus> statuses, long loggedEpoch) {
+        isPolling = false;
         Topology own = context.topology().get();
         List<String> ownerIds = own.getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes();
         boolean isClear = statuses.keySet().containsAll(ownerIds)

@@ -11,7 +11,7 @@ import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaEnvironment;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerFrame;
@@ -50,7 +50,7 @@ public final class TopologyService {
     private static final int MAX_CONFIRM_ATTEMPTS = 20;
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final HistoryGuard historyGuard;
     private final DeferredTask confirmTask;
     private List<Confirmation> confirmations = new ArrayList<>();
@@ -64,7 +64,7 @@ public final class TopologyService {
 
     private record Confirmation(Runnable onCurrent, int attemptCount) {}
 
-    public TopologyService(NodeContext context, ReplicaSet replicas) {
+    public TopologyService(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
         this.confirmTask = new DeferredTask(context.scheduler(), 0, this::startConfirmation);
@@ -169,9 +169,10 @@ public final class TopologyService {
             if (response instanceof Response.TopologyResult result) {
                 context.topology().adopt(result.delta());
             }
-            if (response instanceof Response.Refusal refusal
-                    && (refusal.code() == ErrorCode.NOT_OWNER || refusal.code() == ErrorCode.OUTCOME_UNKNOWN)) {
-                controllerHint = refusal.leaderHint();
+            if (response instanceof Response.ErrorResponse errorResponse
+                    && (errorResponse.code() == ErrorCode.NOT_OWNER
+                            || errorResponse.code() == ErrorCode.OUTCOME_UNKNOWN)) {
+                controllerHint = errorResponse.leaderHint();
                 failedCallCount++;
             }
             callback.accept(response);

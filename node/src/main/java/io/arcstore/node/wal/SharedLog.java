@@ -168,7 +168,7 @@ public final class SharedLog {
      * Returns whether the records that wait in memory for a sync exceed their limit. A leader then refuses writes and a
      * follower drops appends. Nothing else bounds them, because the other replicas commit without this node.
      */
-    public boolean isBackedUp() {
+    public boolean isOverCapacity() {
         return appendedBytes - syncedBytes > maxUnsyncedBytes;
     }
 

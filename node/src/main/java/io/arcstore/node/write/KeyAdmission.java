@@ -2,8 +2,8 @@ package io.arcstore.node.write;
 
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
-import io.arcstore.node.state.RecordedResults;
+import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.node.state.DeduplicationTable;
 import java.util.List;
 import java.util.Objects;
 
@@ -18,14 +18,14 @@ final class KeyAdmission {
     private static final int HEAP_BYTES_PER_KEY = 100;
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
 
-    KeyAdmission(NodeContext context, ReplicaSet replicas) {
+    KeyAdmission(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
     }
 
-    boolean canRecordKey(RecordedResults results) {
+    boolean canRecordKey(DeduplicationTable results) {
         if (results.hasExpiredKey(context.scheduler().getWallClockMillis())) {
             return true;
         }

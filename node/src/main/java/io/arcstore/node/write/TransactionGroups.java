@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Proposes the cross-arc writes that wait on a home arc as one transaction, oldest first. A root runs one transaction
+ * Proposes the cross-arc writes that wait on a coordinator arc as one transaction, oldest first. A root runs one transaction
  * at a time, so its throughput grows with the size of these groups.
  */
 final class TransactionGroups {
     private static final int MAX_GROUP_WRITES = 512;
-    /** Only a single write may be larger. The limit keeps the time for which the pieces are locked short. */
+    /** Only a single write may be larger. The limit keeps the time for which the partitions are locked short. */
     private static final long MAX_GROUP_BYTES = 1 << 20;
 
     private final Scheduler scheduler;

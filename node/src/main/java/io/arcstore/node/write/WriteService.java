@@ -10,8 +10,8 @@ import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.Refusals;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ErrorResponses;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
@@ -34,15 +34,15 @@ import org.jspecify.annotations.Nullable;
  * first, so only the log can make a refusal final.
  */
 public final class WriteService {
-    /** How long a write waits for a transfer of the leadership, a transaction, or an order that the arc is about to apply. */
+    /** How long a write waits for a transfer of the leadership, a transaction, or a placement operation that the arc is about to apply. */
     private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long UNSEAL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
     private final ArcScanner scanner;
-    private final Refusals refusals;
+    private final ErrorResponses errorResponses;
     private final TransactionGroups groups;
     private final KeyAdmission keyAdmission;
     private final UnsealRequester unsealer;
@@ -52,13 +52,13 @@ public final class WriteService {
         void requestUnsealing(long arcId, Position root, Position position);
     }
 
-    public WriteService(NodeContext context, ReplicaSet replicas, ArcScanner scanner, UnsealRequester unsealer) {
+    public WriteService(NodeContext context, ReplicaRegistry replicas, ArcScanner scanner, UnsealRequester unsealer) {
         this.scanner = scanner;
         this.unsealer = unsealer;
         this.context = context;
         this.replicas = replicas;
         this.groups = new TransactionGroups(context.scheduler());
-        this.refusals = new Refusals(context, replicas);
+        this.errorResponses = new ErrorResponses(context, replicas);
         this.keyAdmission = new KeyAdmission(context, replicas);
     }
 
@@ -66,11 +66,11 @@ public final class WriteService {
         context.counters().increment(Counter.WRITES);
         ArcReplica replica = write.arcId() == Arc.CONTROLLER_ID ? null : replicas.find(write.arcId());
         if (replica == null || !replica.getRaft().isLeader()) {
-            responder.accept(refusals.createNotOwner(write.arcId(), write.root(), "does not lead"));
+            responder.accept(errorResponses.createNotOwner(write.arcId(), write.root(), "does not lead"));
             return;
         }
-        if (replica.isOverloaded() || context.log().isBackedUp()) {
-            responder.accept(refusals.createOverloaded(write.arcId()));
+        if (replica.isOverloaded() || context.log().isOverCapacity()) {
+            responder.accept(errorResponses.createOverloaded(write.arcId()));
             return;
         }
         RootDepths rootDepths = context.topology().get().getSettings().rootDepths();
@@ -87,7 +87,7 @@ public final class WriteService {
                 || replicas.getWriteBudgets().admitWrite(replica, write)) {
             pending.prepareOffLoop(rootDepths);
         } else {
-            responder.accept(refusals.createOverloaded(write.arcId()));
+            responder.accept(errorResponses.createOverloaded(write.arcId()));
         }
     }
 
@@ -116,27 +116,28 @@ public final class WriteService {
             largeCommand = command;
             budget.acquire(
                     heapBytes,
-                    () -> context.store().computeOffLoop(() -> validateAndEncode(command, rootDepths), refusal -> {
-                        budget.release(heapBytes);
-                        onValidated(refusal);
-                    }));
+                    () -> context.store()
+                            .computeOffLoop(() -> validateAndEncode(command, rootDepths), errorResponse -> {
+                                budget.release(heapBytes);
+                                onValidated(errorResponse);
+                            }));
         }
 
         private Optional<Outcome.Refused> validateAndEncode(Command command, RootDepths rootDepths) {
-            Optional<Outcome.Refused> refusal = WriteValidator.findRefusal(write, rootDepths);
-            if (refusal.isEmpty() && !write.isCrossArc()) {
+            Optional<Outcome.Refused> errorResponse = WriteValidator.findRefusal(write, rootDepths);
+            if (errorResponse.isEmpty() && !write.isCrossArc()) {
                 encodedCommand = Command.CODEC.encode(command);
             }
-            return refusal;
+            return errorResponse;
         }
 
         private Command createCommand(Request.Write logged) {
             return new Command.ApplyWrite(context.scheduler().getWallClockMillis(), logged);
         }
 
-        void onValidated(Optional<Outcome.Refused> refusal) {
-            if (refusal.isPresent()) {
-                responder.accept(refusals.create(write.arcId(), null, refusal.get()));
+        void onValidated(Optional<Outcome.Refused> errorResponse) {
+            if (errorResponse.isPresent()) {
+                responder.accept(errorResponses.create(write.arcId(), null, errorResponse.get()));
             } else if (!cacheDependencies()) {
                 admit();
             }
@@ -171,7 +172,7 @@ public final class WriteService {
             } else if (!write.isRetry() && proposalCount == 0 && isFenced(machine)) {
                 refuse(ErrorCode.DRAINING, machine.createDrainingRefusal().message());
             } else if (machine.getDamage().preventsApplying(write.mutations())) {
-                onOutcome(refusals.describeDamage(write.arcId()));
+                onOutcome(errorResponses.describeDamage(write.arcId()));
             } else if (addsData() && isAnyDiskFull(machine.getArc())) {
                 refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
             } else if (write.id().key() != null && !keyAdmission.canRecordKey(machine.getResults())) {
@@ -232,7 +233,7 @@ public final class WriteService {
             if (context.getNanos() - deadlineNanos >= 0) {
                 refuse(
                         ErrorCode.UNAVAILABLE,
-                        "arc " + write.arcId() + " waits for the first piece of its root to remove a seal");
+                        "arc " + write.arcId() + " waits for the first partition of its root to remove a seal");
             } else {
                 unsealer.requestUnsealing(
                         write.arcId(), write.root(), Objects.requireNonNull(machine.findSealedPut(write)));
@@ -305,7 +306,7 @@ public final class WriteService {
                 }
                 case Outcome.Refused refused -> {
                     boolean isUnknown = proposalCount > 0 && !refused.isFinal();
-                    responder.accept(refusals.create(
+                    responder.accept(errorResponses.create(
                             write.arcId(),
                             write.root(),
                             isUnknown

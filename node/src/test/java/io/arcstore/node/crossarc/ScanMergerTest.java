@@ -36,9 +36,9 @@ class ScanMergerTest {
                     random.nextInt(25),
                     32);
             boolean isTruncating = seed % 3 == 0;
-            ScanMerger merger = new ScanMerger(scan, createPieces());
+            ScanMerger merger = new ScanMerger(scan, createPartitions());
 
-            readPieces(merger, documents, () -> isTruncating ? random.nextInt(6) : Integer.MAX_VALUE);
+            readPartitions(merger, documents, () -> isTruncating ? random.nextInt(6) : Integer.MAX_VALUE);
 
             ScanResult actual = merger.createResult(Long.MAX_VALUE);
             int maxCount = isTruncating ? actual.documents().size() : Integer.MAX_VALUE;
@@ -48,43 +48,46 @@ class ScanMergerTest {
 
     @Test
     void lastOrdersAreReadFromTheStripesOnly() {
-        ScanMerger merger = new ScanMerger(new Scan(Interval.ofDescendants(ORDERS), true, 10, 32), createPieces());
+        ScanMerger merger = new ScanMerger(new Scan(Interval.ofDescendants(ORDERS), true, 10, 32), createPartitions());
 
-        List<Arc> readPieces = readPieces(merger, createOrders(IntStream.range(0, 100)), () -> Integer.MAX_VALUE);
+        List<Arc> readPartitions =
+                readPartitions(merger, createOrders(IntStream.range(0, 100)), () -> Integer.MAX_VALUE);
 
-        assertThat(readPieces).extracting(piece -> piece.extent().getLane()).containsExactlyInAnyOrder(1, 2, 3);
+        assertThat(readPartitions)
+                .extracting(partition -> partition.extent().getKeyPrefix())
+                .containsExactlyInAnyOrder(1, 2, 3);
     }
 
     @Test
     void stripeWithMoreThanItsShareIsReadAgain() {
-        Arc stripe = createPieces().get(3);
+        Arc stripe = createPartitions().get(3);
         List<StoredDocument> documents = createOrders(IntStream.range(0, 2000)
                 .filter(id -> id % 20 == 0 || stripe.extent().contains(encodeOrder(id))));
         for (boolean isDescending : List.of(true, false)) {
             Scan scan = new Scan(Interval.ofDescendants(ORDERS), isDescending, 300, 32);
-            ScanMerger merger = new ScanMerger(scan, createPieces());
+            ScanMerger merger = new ScanMerger(scan, createPartitions());
             assertThat(merger.clipScan(stripe).limit()).isLessThan(150);
 
-            List<Arc> readPieces = readPieces(merger, documents, () -> Integer.MAX_VALUE);
+            List<Arc> readPartitions = readPartitions(merger, documents, () -> Integer.MAX_VALUE);
 
-            assertThat(readPieces).filteredOn(stripe::equals).hasSize(2);
+            assertThat(readPartitions).filteredOn(stripe::equals).hasSize(2);
             assertThat(merger.createResult(Long.MAX_VALUE))
                     .isEqualTo(runScan(scan, documents.stream(), Integer.MAX_VALUE));
         }
     }
 
     @Test
-    void trimmingAfterEachPieceKeepsTheResultOfTheByteLimit() {
+    void trimmingAfterEachPartitionKeepsTheResultOfTheByteLimit() {
         for (int seed = 0; seed < 3000; seed++) {
             Random random = new Random(seed);
             List<StoredDocument> documents = createOrders(random.ints(random.nextInt(60), 0, 100));
             Scan scan = new Scan(Interval.ofDescendants(ORDERS), random.nextBoolean(), random.nextInt(50), 32);
             long maxBytes = random.nextInt(4000);
-            ScanMerger untrimmed = new ScanMerger(scan, createPieces());
-            readPieces(untrimmed, documents, () -> Integer.MAX_VALUE);
-            ScanMerger trimmed = new ScanMerger(scan, createPieces());
+            ScanMerger untrimmed = new ScanMerger(scan, createPartitions());
+            readPartitions(untrimmed, documents, () -> Integer.MAX_VALUE);
+            ScanMerger trimmed = new ScanMerger(scan, createPartitions());
 
-            readPieces(trimmed, documents, () -> {
+            readPartitions(trimmed, documents, () -> {
                 trimmed.trimDocuments(maxBytes);
                 return Integer.MAX_VALUE;
             });
@@ -98,20 +101,20 @@ class ScanMergerTest {
         }
     }
 
-    private static List<Arc> readPieces(
+    private static List<Arc> readPartitions(
             ScanMerger merger, List<StoredDocument> documents, Supplier<Integer> maxCounts) {
-        List<Arc> readPieces = new ArrayList<>();
-        for (List<Arc> next = merger.takeNextPieces(_ -> false);
+        List<Arc> readPartitions = new ArrayList<>();
+        for (List<Arc> next = merger.takeNextPartitions(_ -> false);
                 !next.isEmpty();
-                next = merger.takeNextPieces(_ -> false)) {
-            for (Arc piece : next) {
+                next = merger.takeNextPartitions(_ -> false)) {
+            for (Arc partition : next) {
                 Stream<StoredDocument> held =
-                        documents.stream().filter(document -> piece.extent().contains(document.position()));
-                merger.addResult(piece, runScan(merger.clipScan(piece), held, maxCounts.get()));
+                        documents.stream().filter(document -> partition.extent().contains(document.position()));
+                merger.addResult(partition, runScan(merger.clipScan(partition), held, maxCounts.get()));
             }
-            readPieces.addAll(next);
+            readPartitions.addAll(next);
         }
-        return readPieces;
+        return readPartitions;
     }
 
     private static ScanResult runScan(Scan scan, Stream<StoredDocument> documents, int maxCount) {
@@ -124,7 +127,7 @@ class ScanMergerTest {
     }
 
     /** Three ranges, then three stripes, of which one is split by range. */
-    private static List<Arc> createPieces() {
+    private static List<Arc> createPartitions() {
         Position end = ORDERS.getSubtreeEnd();
         int length = ORDERS.bytes().length;
         List<Extent> extents = List.of(

@@ -19,7 +19,7 @@ class ProbeHedgePolicyTest {
     }
 
     @Test
-    void silentWitnessIsHedgedEarlyWithinTheBudgetAndLaterBeyondIt() {
+    void silentConfirmingVoterIsHedgedEarlyWithinTheBudgetAndLaterBeyondIt() {
         assertThat(policy.admitHedge(6)).isTrue();
         assertThat(IntStream.range(0, 1_000)).allMatch(_ -> policy.admitHedge(12));
         assertThat(policy.admitHedge(6)).isFalse();

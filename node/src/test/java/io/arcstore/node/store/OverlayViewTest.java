@@ -83,17 +83,17 @@ class OverlayViewTest {
 
     private record MapView(NavigableMap<Position, StoredDocument> documents) implements StoreView {
         @Override
-        public Interval findDamagedInterval(int lane, Interval interval) {
+        public Interval findDamagedInterval(int keyPrefix, Interval interval) {
             return null;
         }
 
         @Override
-        public StoredDocument findDocument(int lane, Position position) {
+        public StoredDocument findDocument(int keyPrefix, Position position) {
             return documents.get(position);
         }
 
         @Override
-        public DocumentCursor openCursor(int lane, Interval interval, boolean isDescending) {
+        public DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending) {
             TreeSet<Position> remaining = new TreeSet<>(
                     documents.subMap(interval.start(), interval.end()).keySet());
             return new DocumentCursor() {

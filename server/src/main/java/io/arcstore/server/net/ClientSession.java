@@ -32,11 +32,11 @@ final class ClientSession implements Session, ReplyChannel {
 
     private static final Codec<Long> CALL_ID = Codec.of(Long.class);
     private static final Response TOO_MANY_REQUESTS =
-            Response.Refusal.of(ErrorCode.OVERLOADED, "the node holds too many unanswered requests");
+            Response.ErrorResponse.of(ErrorCode.OVERLOADED, "the node holds too many unanswered requests");
     private static final Response WAIT_EXPIRED =
-            Response.Refusal.of(ErrorCode.OVERLOADED, "the request waited too long in the queue of the node");
-    private static final Response TOO_MUCH_OUTPUT =
-            Response.Refusal.of(ErrorCode.OVERLOADED, "the node holds too many responses that clients have not read");
+            Response.ErrorResponse.of(ErrorCode.OVERLOADED, "the request waited too long in the queue of the node");
+    private static final Response TOO_MUCH_OUTPUT = Response.ErrorResponse.of(
+            ErrorCode.OVERLOADED, "the node holds too many responses that clients have not read");
 
     private final Connection connection;
     private final Shared shared;
@@ -105,10 +105,12 @@ final class ClientSession implements Session, ReplyChannel {
         try {
             authorizer.checkRequest(request);
             version.checkRequest(request);
-        } catch (ArcstoreException refusal) {
+        } catch (ArcstoreException errorResponse) {
             shared.refusalListener().accept(request);
             reservation.release();
-            sendResponse(callId, Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage())));
+            sendResponse(
+                    callId,
+                    Response.ErrorResponse.of(errorResponse.getCode(), String.valueOf(errorResponse.getMessage())));
             return;
         }
         Call call = new Call(callId, request, reservation);
@@ -189,8 +191,8 @@ final class ClientSession implements Session, ReplyChannel {
     }
 
     private void sendResponse(long callId, Response response) {
-        if (response instanceof Response.Refusal refusal) {
-            shared.metrics().countError(refusal.code().name());
+        if (response instanceof Response.ErrorResponse errorResponse) {
+            shared.metrics().countError(errorResponse.code().name());
         }
         ResponseFrame frame = new ResponseFrame(callId, version.downgradeResponse(response));
         connection.send(output -> Frames.writeFrame(Frames.RESPONSE, frame, output));

@@ -55,9 +55,10 @@ record ConnectionVersion(int version, NodeEndpoint node) {
         if (downgraded != null) {
             return downgraded;
         }
-        return response instanceof Response.Refusal refusal && refusal.code() != ErrorCode.OUTCOME_UNKNOWN
-                ? Response.Refusal.of(ErrorCode.UNAVAILABLE, refusal.message())
-                : Response.Refusal.of(
+        return response instanceof Response.ErrorResponse errorResponse
+                        && errorResponse.code() != ErrorCode.OUTCOME_UNKNOWN
+                ? Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, errorResponse.message())
+                : Response.ErrorResponse.of(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "the response needs a client of release " + Release.CURRENT.version());
     }

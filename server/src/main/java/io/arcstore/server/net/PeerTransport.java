@@ -225,7 +225,7 @@ final class PeerTransport implements Transport {
     private static boolean isBulk(PeerMessage message) {
         return message instanceof PeerMessage.SnapshotChunk
                 || (message instanceof PeerMessage.CallReply reply
-                        && reply.response() instanceof Response.PieceResult result
+                        && reply.response() instanceof Response.PartitionResult result
                         && ScanExecutor.sumReplyBytes(result.results()) >= MIN_BULK_RESULT_BYTES);
     }
 

@@ -10,12 +10,12 @@ import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.Mutation;
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
-import io.arcstore.protocol.SurveyRequest;
+import io.arcstore.protocol.StatisticsRequest;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -73,9 +73,9 @@ public final class ClientAuthorizer {
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
             case Request.ReportHistory _ -> current.requireClusterWide(Role.WRITE);
-            case PieceRequest _,
+            case PartitionRequest _,
                     RepairRequest _,
-                    SurveyRequest _,
+                    StatisticsRequest _,
                     ControllerRequest.SubmitReports _,
                     Request.RelayReports _ ->
                 throw new ArcstoreException(

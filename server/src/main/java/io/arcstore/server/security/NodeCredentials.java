@@ -76,13 +76,13 @@ public final class NodeCredentials {
             return switch (request) {
                 case CredentialRequest.ResolveToken resolve ->
                     topology == null || topology.getEpoch() < resolve.minEpoch()
-                            ? Response.Refusal.of(
+                            ? Response.ErrorResponse.of(
                                     ErrorCode.UNAVAILABLE, "the node has not seen epoch " + resolve.minEpoch())
                             : new CredentialResponse.Permissions(resolveToken(resolve.token(), topology));
                 case CredentialRequest.GetFingerprint _ -> new CredentialResponse.Fingerprint(getFingerprint());
             };
-        } catch (ArcstoreException refusal) {
-            return Response.Refusal.of(refusal.getCode(), String.valueOf(refusal.getMessage()));
+        } catch (ArcstoreException errorResponse) {
+            return Response.ErrorResponse.of(errorResponse.getCode(), String.valueOf(errorResponse.getMessage()));
         }
     }
 

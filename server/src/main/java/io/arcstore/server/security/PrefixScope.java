@@ -80,7 +80,7 @@ final class PrefixScope {
         return false;
     }
 
-    /** Omits a pending split, which has the boundaries of its pieces. */
+    /** Omits a pending split, which has the boundaries of its partitions. */
     Placement redactPlacement(Placement placement) {
         return new Placement(
                 placement.updatedEpoch(),

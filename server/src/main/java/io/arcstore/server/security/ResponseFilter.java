@@ -14,16 +14,16 @@ final class ResponseFilter {
             return new Response.TopologyResult(redactDelta(result.delta(), scope));
         }
         if (scope != null
-                && response instanceof Response.Refusal refusal
-                && !refusal.routes().isEmpty()) {
-            return new Response.Refusal(
-                    refusal.code(),
-                    refusal.message(),
-                    refusal.isFinal(),
-                    refusal.topologyEpoch(),
-                    refusal.appliedIndex(),
-                    refusal.leaderHint(),
-                    refusal.routes().stream()
+                && response instanceof Response.ErrorResponse errorResponse
+                && !errorResponse.routes().isEmpty()) {
+            return new Response.ErrorResponse(
+                    errorResponse.code(),
+                    errorResponse.message(),
+                    errorResponse.isFinal(),
+                    errorResponse.topologyEpoch(),
+                    errorResponse.appliedIndex(),
+                    errorResponse.leaderHint(),
+                    errorResponse.routes().stream()
                             .map(scope::redactArc)
                             .filter(arc -> !arc.isHidden())
                             .toList());

@@ -54,12 +54,13 @@ class PrefixScopeTest {
             ArcIndex expected = new ArcIndex(List.of(whole));
             ArcIndex redacted = new ArcIndex(List.of(scope.redactArc(whole)));
             for (int epoch = 2; epoch < 2 + SPLIT_COUNT; epoch++) {
-                List<Arc> pieces = splitAnyArc(expected, random, epoch);
-                List<Arc> redactedPieces = pieces.stream().map(scope::redactArc).toList();
-                expected = expected.withArcs(pieces);
-                redacted = redacted.withArcs(redactedPieces);
+                List<Arc> partitions = splitAnyArc(expected, random, epoch);
+                List<Arc> redactedPartitions =
+                        partitions.stream().map(scope::redactArc).toList();
+                expected = expected.withArcs(partitions);
+                redacted = redacted.withArcs(redactedPartitions);
 
-                assertThat(redactedPieces.stream()
+                assertThat(redactedPartitions.stream()
                                 .filter(arc -> !arc.isHidden())
                                 .map(arc -> arc.extent().interval())
                                 .flatMap(interval -> Stream.of(interval.start(), interval.end()))
@@ -121,14 +122,14 @@ class PrefixScopeTest {
             extents.add(
                     new Extent(new Interval(position, whole.end()), arc.extent().stripe()));
         }
-        List<Arc> pieces = new ArrayList<>();
+        List<Arc> partitions = new ArrayList<>();
         for (Extent extent : extents) {
             if (!extent.interval().isEmpty()) {
-                pieces.add(arc.createPiece(
-                        pieces.isEmpty() ? arc.id() : 10 * epoch + pieces.size(), extent, epoch, epoch));
+                partitions.add(arc.createChildArc(
+                        partitions.isEmpty() ? arc.id() : 10 * epoch + partitions.size(), extent, epoch, epoch));
             }
         }
-        return pieces;
+        return partitions;
     }
 
     private static Stream<String> listSubtree(String path, int depth) {

@@ -8,7 +8,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /**
- * The applied state of all arcs of a node: documents by lane and position, and metadata by key. Writes, snapshots and
+ * The applied state of all arcs of a node: documents by key prefix and position, and metadata by key. Writes, snapshots and
  * flushes take effect in call order. After a crash it holds a prefix of the written batches that includes everything
  * flushed. A failed write stops the node.
  *
@@ -36,7 +36,7 @@ public interface DocumentStore extends StoreReader {
     void write(List<StoreOperation> batch, Runnable onWritten);
 
     /** Starts a bulk load of documents of one arc. */
-    DocumentImport startImport(long arcId, int lane);
+    DocumentImport startImport(long arcId, int keyPrefix);
 
     /** Makes all earlier writes durable. */
     void flush(Runnable onDurable);

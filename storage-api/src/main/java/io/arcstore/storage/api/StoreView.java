@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 public interface StoreView {
     @Nullable
-    StoredDocument findDocument(int lane, Position position);
+    StoredDocument findDocument(int keyPrefix, Position position);
 
     /** Opens a cursor before the first document of a non-empty {@code interval}, in the given direction. */
-    DocumentCursor openCursor(int lane, Interval interval, boolean isDescending);
+    DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending);
 
     /** Returns the lowest part of a non-empty {@code interval} that is marked as damaged, or null. */
     @Nullable
-    Interval findDamagedInterval(int lane, Interval interval);
+    Interval findDamagedInterval(int keyPrefix, Interval interval);
 }

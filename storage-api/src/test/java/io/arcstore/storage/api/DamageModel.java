@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The expected documents and damaged intervals of one lane. */
+/** The expected documents and damaged intervals of one key prefix. */
 public record DamageModel(NavigableMap<Position, StoredDocument> documents, IntervalSet marks) {
     /** Stands for a {@link DamagedDataException} in a list of versions. */
     public static final long DAMAGED = -1;
@@ -56,9 +56,9 @@ public record DamageModel(NavigableMap<Position, StoredDocument> documents, Inte
         return versions.isEmpty() ? ABSENT : versions.getFirst();
     }
 
-    public static long findVersion(StoreView view, int lane, Position position) {
+    public static long findVersion(StoreView view, int keyPrefix, Position position) {
         try {
-            StoredDocument document = view.findDocument(lane, position);
+            StoredDocument document = view.findDocument(keyPrefix, position);
             return document == null ? ABSENT : document.version();
         } catch (DamagedDataException _) {
             return DAMAGED;
@@ -67,9 +67,9 @@ public record DamageModel(NavigableMap<Position, StoredDocument> documents, Inte
 
     /** Scans {@code interval} after a skip to {@code boundary}, unless that is null. */
     public static List<Long> scanVersions(
-            StoreView view, int lane, Interval interval, boolean isDescending, Position boundary) {
+            StoreView view, int keyPrefix, Interval interval, boolean isDescending, Position boundary) {
         List<Long> versions = new ArrayList<>();
-        try (DocumentCursor cursor = view.openCursor(lane, interval, isDescending)) {
+        try (DocumentCursor cursor = view.openCursor(keyPrefix, interval, isDescending)) {
             if (boundary != null) {
                 cursor.skipTo(boundary);
             }
@@ -82,11 +82,11 @@ public record DamageModel(NavigableMap<Position, StoredDocument> documents, Inte
         return versions;
     }
 
-    public static List<Interval> listMarks(StoreView view, int lane, Interval interval) {
+    public static List<Interval> listMarks(StoreView view, int keyPrefix, Interval interval) {
         List<Interval> marks = new ArrayList<>();
         Interval mark;
         for (Interval rest = interval;
-                !rest.isEmpty() && (mark = view.findDamagedInterval(lane, rest)) != null;
+                !rest.isEmpty() && (mark = view.findDamagedInterval(keyPrefix, rest)) != null;
                 rest = new Interval(mark.end(), interval.end())) {
             marks.add(mark);
         }

@@ -47,7 +47,7 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
     }
 
     @Test
-    void documentsComeBackByteForByteAndOnlyInTheirLane() {
+    void documentsComeBackByteForByteAndOnlyInTheirKeyPrefix() {
         byte[] json = new byte[Limits.MAX_DOCUMENT_BYTES];
         new Random(1).nextBytes(json);
         Position position = encodeChild(1, 1);
@@ -93,7 +93,7 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
     }
 
     @Test
-    void marksAreDurablePerLaneAndFixedInASnapshot() {
+    void marksAreDurablePerKeyPrefixAndFixedInASnapshot() {
         writeBatch(createPuts(1, 0, 10));
         StoreSnapshot beforeDamage = store.openSnapshot();
         writeBatch(List.of(new MarkDamaged(0, Interval.ALL)));
@@ -359,8 +359,8 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
         assertThat(versions).isEqualTo(remaining.isEmpty() ? List.of() : model.predictScan(remaining, isDescending));
     }
 
-    private List<Interval> listMarks(StoreReader reader, int lane) {
-        return readResult(reader, view -> DamageModel.listMarks(view, lane, Interval.ALL));
+    private List<Interval> listMarks(StoreReader reader, int keyPrefix) {
+        return readResult(reader, view -> DamageModel.listMarks(view, keyPrefix, Interval.ALL));
     }
 
     private static Interval drawInterval(Random random) {
@@ -414,8 +414,9 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
         return awaitResult(callback -> reader.read(task, callback));
     }
 
-    protected final List<Long> scanVersions(StoreReader reader, int lane, Interval interval, boolean isDescending) {
-        return scanDocuments(reader, lane, interval, isDescending).stream()
+    protected final List<Long> scanVersions(
+            StoreReader reader, int keyPrefix, Interval interval, boolean isDescending) {
+        return scanDocuments(reader, keyPrefix, interval, isDescending).stream()
                 .map(StoredDocument::version)
                 .toList();
     }
@@ -427,10 +428,11 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
         return entries;
     }
 
-    private List<StoredDocument> scanDocuments(StoreReader reader, int lane, Interval interval, boolean isDescending) {
+    private List<StoredDocument> scanDocuments(
+            StoreReader reader, int keyPrefix, Interval interval, boolean isDescending) {
         return readResult(reader, view -> {
             List<StoredDocument> documents = new ArrayList<>();
-            try (DocumentCursor cursor = view.openCursor(lane, interval, isDescending)) {
+            try (DocumentCursor cursor = view.openCursor(keyPrefix, interval, isDescending)) {
                 while (cursor.advance() != null) {
                     documents.add(cursor.getDocument());
                 }

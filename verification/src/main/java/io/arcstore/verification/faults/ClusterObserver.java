@@ -161,8 +161,8 @@ final class ClusterObserver {
     private Response callController(ControllerRequest request) {
         return Waits.retryUntilSuccess("the controller to answer " + request, () -> {
             Response response = client.callController(request, CALL_TIMEOUT);
-            if (response instanceof Response.Refusal refusal) {
-                throw new ArcstoreException(refusal.code(), refusal.message());
+            if (response instanceof Response.ErrorResponse errorResponse) {
+                throw new ArcstoreException(errorResponse.code(), errorResponse.message());
             }
             return response;
         });

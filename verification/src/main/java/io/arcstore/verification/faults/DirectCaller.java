@@ -81,25 +81,25 @@ final class DirectCaller {
                 ClusterObserver.getPosition(coordinate),
                 RootHistory.encodeValue(value),
                 Mutation.ANY_VERSION));
-        LongFunction<CompletableFuture<Response>> sendAttempt = floorIndex -> client.callNodeAsync(
+        LongFunction<CompletableFuture<Response>> sendAttempt = lowWatermark -> client.callNodeAsync(
                 owner.address(),
                 new Request.Write(
-                        arc.id(), arc.getEpoch(), requestId, floorIndex, false, false, rootPosition, mutations),
+                        arc.id(), arc.getEpoch(), requestId, lowWatermark, false, false, rootPosition, mutations),
                 TIMEOUT);
         HistoryRecorder.PendingWrite write = root.getRecorder()
                 .invokeWrite(owner.id(), io.arcstore.verification.history.Mutation.put(coordinate, value));
         return sendAttempt
                 .apply(0)
-                .thenCompose(response ->
-                        response instanceof Response.Refusal refusal && refusal.code() == ErrorCode.STALE_FLOOR
-                                ? sendAttempt.apply(refusal.appliedIndex())
-                                : CompletableFuture.completedFuture(response))
+                .thenCompose(response -> response instanceof Response.ErrorResponse errorResponse
+                                && errorResponse.code() == ErrorCode.STALE_FLOOR
+                        ? sendAttempt.apply(errorResponse.appliedIndex())
+                        : CompletableFuture.completedFuture(response))
                 .thenAccept(response -> {
                     recordWrite(root, write, response);
                     if (newestArc.getEpoch() > arc.getEpoch()) {
                         findings.checkPromise(
                                 Promise.EPOCH,
-                                response instanceof Response.Refusal,
+                                response instanceof Response.ErrorResponse,
                                 () -> owner.id() + " accepted " + coordinate + " routed by " + arc + " after "
                                         + newestArc);
                     }
@@ -112,7 +112,7 @@ final class DirectCaller {
             findings.incrementCount("direct writes applied");
             return;
         }
-        ErrorCode code = ((Response.Refusal) response).code();
+        ErrorCode code = ((Response.ErrorResponse) response).code();
         findings.incrementCount("direct writes " + code);
         if (code == ErrorCode.OUTCOME_UNKNOWN) {
             write.recordUnknown();

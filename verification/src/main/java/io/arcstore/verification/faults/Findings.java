@@ -71,7 +71,7 @@ final class Findings {
         }
     }
 
-    /** Counts one piece of evidence if {@code isKept}, and otherwise one violation. */
+    /** Counts one partition of evidence if {@code isKept}, and otherwise one violation. */
     void checkPromise(Promise promise, boolean isKept, Supplier<String> violationDescription) {
         if (isKept) {
             addEvidence(promise, 1);

@@ -122,16 +122,16 @@ final class AdminWorkload {
                 : cluster.getInspector().getArc(coordinate);
         return switch (action) {
             case MOVE ->
-                operator.orderMove(
+                operator.requestMove(
                         arc.id(), random.drawElements(memberIds, arc.owners().size()));
-            case PREFER_LEADER -> operator.orderLeader(arc.id(), random.drawElement(arc.owners()));
-            case RANGE_SPLIT -> operator.orderRangeSplit(coordinate);
-            case STRIPE_SPLIT -> operator.orderStripeSplit(root + "/orders", random.nextInt(2, 4));
+            case PREFER_LEADER -> operator.requestLeader(arc.id(), random.drawElement(arc.owners()));
+            case RANGE_SPLIT -> operator.requestRangeSplit(coordinate);
+            case STRIPE_SPLIT -> operator.requestStripeSplit(root + "/orders", random.nextInt(2, 4));
             case REQUESTED_SPLIT ->
                 operator.callController(
                         random.nextBoolean()
                                 ? new ControllerRequest.SplitRoot(
-                                        root, new ControllerRequest.EqualPieces(random.nextInt(2, 5)))
+                                        root, new ControllerRequest.EqualPartitions(random.nextInt(2, 5)))
                                 : new ControllerRequest.SplitRoot(
                                         root + "/orders", new ControllerRequest.Stripes(random.nextInt(2, 4))));
             case DRAIN ->

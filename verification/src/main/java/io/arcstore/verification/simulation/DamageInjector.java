@@ -29,7 +29,7 @@ import java.util.TreeSet;
 final class DamageInjector {
     private static final long SCRUB_TIMEOUT_NANOS = 10 * SECOND;
 
-    private static final Interval WHOLE_LANE = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
+    private static final Interval WHOLE_KEY_PREFIX = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
 
     private final SimulatedCluster cluster;
     private final RandomSource random;
@@ -100,21 +100,21 @@ final class DamageInjector {
 
     private void injectDamage(SimulatedNode node, Arc arc) {
         SimulatedDocumentStore store = node.getProcess().getDisk().getStore();
-        int lane = arc.extent().getLane();
+        int keyPrefix = arc.extent().getKeyPrefix();
         Interval interval = drawInterval(store.getDocuments(), arc.extent());
         if (cluster.getNodes().stream()
                 .noneMatch(other -> !other.equals(node) && preventsDamage(other, arc.extent(), interval))) {
             cluster.getEnvironment().coverage().increment("fault_damaged_interval");
             cluster.getEnvironment()
                     .trace()
-                    .recordEvent("FAULT", node.getId() + " damage " + new MarkDamaged(lane, interval));
-            store.injectDamage(lane, interval);
+                    .recordEvent("FAULT", node.getId() + " damage " + new MarkDamaged(keyPrefix, interval));
+            store.injectDamage(keyPrefix, interval);
         }
     }
 
     /** A replica that is suspended cannot supply what was written after its suspension. */
     private boolean preventsDamage(SimulatedNode other, Extent extent, Interval interval) {
-        return other.isDamaged(extent.getLane(), isLimitedToMinority ? WHOLE_LANE : interval)
+        return other.isDamaged(extent.getKeyPrefix(), isLimitedToMinority ? WHOLE_KEY_PREFIX : interval)
                 || cluster.getInspector().listReplicas(other.getId()).stream()
                         .map(ArcReplica::findMachine)
                         .anyMatch(machine ->
@@ -125,7 +125,7 @@ final class DamageInjector {
     private Interval drawInterval(DocumentTable documents, Extent extent) {
         NavigableSet<Position> boundaries = new TreeSet<>(
                 List.of(extent.interval().start(), extent.interval().end()));
-        for (StoredDocument document : documents.getDocuments(extent.getLane(), extent.interval())) {
+        for (StoredDocument document : documents.getDocuments(extent.getKeyPrefix(), extent.interval())) {
             boundaries.add(document.position());
             boundaries.add(document.position().getSuccessor());
         }

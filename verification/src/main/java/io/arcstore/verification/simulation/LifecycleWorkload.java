@@ -47,7 +47,7 @@ final class LifecycleWorkload {
         cluster.getEnvironment().coverage().increment("lifecycle_workloads");
         List<Runnable> steps = new ArrayList<>(random.drawElements(
                 List.<Runnable>of(
-                        () -> calls.add(cluster.getOperator().orderRangeSplit(data.drawCoordinate(root))),
+                        () -> calls.add(cluster.getOperator().requestRangeSplit(data.drawCoordinate(root))),
                         () -> toggleHold(PeerMessage.TopologyUpdate.class),
                         () -> toggleHold(PeerMessage.SnapshotChunk.class),
                         () -> restartNodes(List.of(target)),
@@ -76,7 +76,7 @@ final class LifecycleWorkload {
         } else if (!candidateIds.isEmpty() && owners.contains(target.getId())) {
             owners.set(owners.indexOf(target.getId()), random.drawElement(candidateIds));
         }
-        calls.add(cluster.getOperator().orderMove(arcId, owners));
+        calls.add(cluster.getOperator().requestMove(arcId, owners));
     }
 
     private void toggleHold(Class<?> messageType) {

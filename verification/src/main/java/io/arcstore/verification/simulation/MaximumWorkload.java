@@ -64,7 +64,8 @@ final class MaximumWorkload {
         WriteKind kind = random.drawElement(List.of(WriteKind.values()));
         List<Mutation> mutations = calls.drawWrite(kind, random);
         if (random.drawChance(splitProbability)) {
-            cluster.getOperator().orderRangeSplit(random.drawElement(mutations).coordinate());
+            cluster.getOperator()
+                    .requestRangeSplit(random.drawElement(mutations).coordinate());
         }
         return checkOutcome(kind, client.write(mutations));
     }

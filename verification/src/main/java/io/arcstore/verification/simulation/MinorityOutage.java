@@ -123,7 +123,7 @@ final class MinorityOutage {
         }
     }
 
-    /** The patch needs the stored document, and the batch spans the pieces of a split root. */
+    /** The patch needs the stored document, and the batch spans the partitions of a split root. */
     private void demandService() {
         for (String root : roots) {
             writeCount++;

@@ -21,7 +21,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seeded run: it draws a cluster with small limits, applies load, orders and faults, heals everything, demands
+ * One seeded run: it draws a cluster with small limits, applies load, placement operations and faults, heals everything, demands
  * progress, and checks the result. The seed alone determines the run.
  */
 public final class Simulation {
@@ -88,7 +88,7 @@ public final class Simulation {
         return new SimulationResult(seed, environment.trace().getHash(), environment.coverage(), failure);
     }
 
-    /** Without faults, no order and no change of the members may make a call fail. */
+    /** Without faults, no placement operation and no change of the members may make a call fail. */
     private void runLoad() {
         boolean hasFaults = random.drawChance(0.88);
         if (!hasFaults || random.drawChance(0.8)) {

@@ -51,7 +51,7 @@ final class SyntheticCluster implements InvocationHandler {
 
     private static final long EPOCH = 412;
     private static final long ARC_BYTES = 700 << 20;
-    private static final int GIANT_PIECE_COUNT = 4;
+    private static final int GIANT_PARTITION_COUNT = 4;
 
     private final Topology topology;
     private final String document;
@@ -108,7 +108,7 @@ final class SyntheticCluster implements InvocationHandler {
 
     private static Placement modifyPlacement(Placement placement) {
         Arc arc = placement.arc();
-        if (isGiantPiece(arc)) {
+        if (isGiantPartition(arc)) {
             Interval interval = new Interval(encodeOrder(arc.id()), encodeOrder(arc.id() + 1));
             arc = Arc.createInitial(arc.id(), new Extent(interval, null), arc.owners());
         }
@@ -140,7 +140,8 @@ final class SyntheticCluster implements InvocationHandler {
         Position root = PositionCodec.encode(Coordinate.parse(GIANT_ROOT), RootDepths.DEFAULT);
         return new ControllerResponse.RootRanking(
                 List.of(new ControllerResponse.HotRoot(root, 8000)),
-                List.of(new ControllerResponse.LargeRoot(root, new Usage(5_000_000, GIANT_PIECE_COUNT * ARC_BYTES))));
+                List.of(new ControllerResponse.LargeRoot(
+                        root, new Usage(5_000_000, GIANT_PARTITION_COUNT * ARC_BYTES))));
     }
 
     private static ReplicaStatus createReplica(Placement placement, String nodeId, long sampleNumber) {
@@ -158,7 +159,7 @@ final class SyntheticCluster implements InvocationHandler {
                 List.of(),
                 List.of(),
                 ledSamples * (arc.id() * arc.id() % 101),
-                ledSamples * (isGiantPiece(arc) ? 5000 : 8),
+                ledSamples * (isGiantPartition(arc) ? 5000 : 8),
                 false,
                 false,
                 false);
@@ -181,8 +182,8 @@ final class SyntheticCluster implements InvocationHandler {
                                 member.id(), "test", epoch, 0, counters, replicas, Release.CURRENT, 0, null, null));
     }
 
-    private static boolean isGiantPiece(Arc arc) {
-        return arc.id() != Arc.CONTROLLER_ID && arc.id() <= GIANT_PIECE_COUNT;
+    private static boolean isGiantPartition(Arc arc) {
+        return arc.id() != Arc.CONTROLLER_ID && arc.id() <= GIANT_PARTITION_COUNT;
     }
 
     private static Position encodeOrder(long orderId) {

@@ -26,10 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The snapshots that a backup reads, of a root in three pieces. */
+/** The snapshots that a backup reads, of a root in three partitions. */
 class BackupCaptureTest {
     private static final String ROOT = "sellers/1";
-    private static final List<String> PIECES = List.of(ROOT + "/a", ROOT + "/b", ROOT + "/c");
+    private static final List<String> PARTITIONS = List.of(ROOT + "/a", ROOT + "/b", ROOT + "/c");
 
     private SimulatedCluster cluster;
     private SimulatedClient client;
@@ -45,18 +45,18 @@ class BackupCaptureTest {
         for (int round = 0; round < 40; round++) {
             int minimumNumber = acknowledgedNumber;
             List<CapturedArc> arcs = captureRoot();
-            cluster.waitUntil("a later write", () -> acknowledgedNumber > minimumNumber + PIECES.size());
+            cluster.waitUntil("a later write", () -> acknowledgedNumber > minimumNumber + PARTITIONS.size());
             Map<String, Integer> values = readValues(arcs);
 
-            List<Integer> numbers = PIECES.stream()
-                    .map(piece -> values.get(piece + "/sequence"))
+            List<Integer> numbers = PARTITIONS.stream()
+                    .map(partition -> values.get(partition + "/sequence"))
                     .sorted()
                     .toList();
             int highest = numbers.getLast();
             assertThat(highest).isGreaterThanOrEqualTo(minimumNumber);
             assertThat(numbers).containsExactly(highest - 2, highest - 1, highest);
-            assertThat(PIECES.stream()
-                            .map(piece -> values.get(piece + "/batch"))
+            assertThat(PARTITIONS.stream()
+                            .map(partition -> values.get(partition + "/batch"))
                             .distinct())
                     .doesNotContainNull()
                     .hasSize(1);
@@ -66,14 +66,14 @@ class BackupCaptureTest {
     @Test
     void snapshotOutlivesAMoveAndADeletion() {
         startCluster(1);
-        client.put(PIECES.getLast(), "7").awaitValue();
+        client.put(PARTITIONS.getLast(), "7").awaitValue();
         List<CapturedArc> arcs = captureRoot();
-        client.delete(PIECES.getLast()).awaitValue();
+        client.delete(PARTITIONS.getLast()).awaitValue();
         for (CapturedArc captured : arcs) {
             List<String> otherNodes = cluster.getNodeIds().stream()
                     .filter(nodeId -> !nodeId.equals(captured.nodeId()))
                     .toList();
-            cluster.getOperator().orderMove(captured.arc().id(), otherNodes).awaitValue();
+            cluster.getOperator().requestMove(captured.arc().id(), otherNodes).awaitValue();
             cluster.waitUntil(
                     "the replica is deleted",
                     () -> cluster.getInspector()
@@ -81,7 +81,7 @@ class BackupCaptureTest {
                                             captured.nodeId(), captured.arc().id())
                             == null);
         }
-        assertThat(readValues(arcs)).isEqualTo(Map.of(PIECES.getLast(), 7));
+        assertThat(readValues(arcs)).isEqualTo(Map.of(PARTITIONS.getLast(), 7));
     }
 
     @Test
@@ -93,7 +93,7 @@ class BackupCaptureTest {
         readSnapshot(arcs.getFirst(), Position.MIN, 0);
         cluster.runFor(idleTimeoutNanos / 2 + SECOND);
 
-        assertThat(readSnapshot(arcs.getFirst(), Position.MIN, 1)).isInstanceOf(Response.PieceResult.class);
+        assertThat(readSnapshot(arcs.getFirst(), Position.MIN, 1)).isInstanceOf(Response.PartitionResult.class);
         assertThat(arcs)
                 .allSatisfy(arc -> assertThat(readSnapshot(arc, Position.MIN, 1))
                         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND));
@@ -104,15 +104,16 @@ class BackupCaptureTest {
         client = cluster.createClient();
         // The client keeps its topology from before the splits.
         client.get(ROOT).awaitValue();
-        for (String piece : PIECES.subList(1, PIECES.size())) {
-            cluster.getOperator().orderRangeSplit(piece).awaitValue();
+        for (String partition : PARTITIONS.subList(1, PARTITIONS.size())) {
+            cluster.getOperator().requestRangeSplit(partition).awaitValue();
             cluster.awaitHealthy();
         }
     }
 
-    /** Writes consecutive numbers to the pieces in turn, each after the previous one was acknowledged. */
+    /** Writes consecutive numbers to the partitions in turn, each after the previous one was acknowledged. */
     private void writeSequence(int number) {
-        Reply<Long> reply = client.put(PIECES.get(number % PIECES.size()) + "/sequence", Integer.toString(number));
+        Reply<Long> reply =
+                client.put(PARTITIONS.get(number % PARTITIONS.size()) + "/sequence", Integer.toString(number));
         reply.addListener(() -> {
             assertThat(reply.findErrorCode()).isNull();
             acknowledgedNumber = number;
@@ -121,8 +122,8 @@ class BackupCaptureTest {
     }
 
     private void writeBatches(int number) {
-        client.write(PIECES.stream()
-                        .map(piece -> Mutation.put(piece + "/batch", Integer.toString(number)))
+        client.write(PARTITIONS.stream()
+                        .map(partition -> Mutation.put(partition + "/batch", Integer.toString(number)))
                         .toList())
                 .addListener(() -> writeBatches(number + 1));
     }
@@ -130,7 +131,7 @@ class BackupCaptureTest {
     private List<CapturedArc> captureRoot() {
         Reply<List<CapturedArc>> reply =
                 client.captureInterval(Interval.ofSubtree(cluster.getInspector().getPosition(ROOT)));
-        assertThat(reply.awaitValue()).hasSameSizeAs(PIECES);
+        assertThat(reply.awaitValue()).hasSameSizeAs(PARTITIONS);
         return reply.awaitValue();
     }
 
@@ -142,7 +143,7 @@ class BackupCaptureTest {
             ScanResult result;
             do {
                 result = readSnapshot(arc, start, 1)
-                        .requireType(Response.PieceResult.class)
+                        .requireType(Response.PartitionResult.class)
                         .results()
                         .getFirst();
                 for (StoredDocument document : result.documents()) {

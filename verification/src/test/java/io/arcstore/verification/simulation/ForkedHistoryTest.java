@@ -105,7 +105,7 @@ class ForkedHistoryTest {
     }
 
     private void moveArc(long arcId, List<String> targetOwners) {
-        cluster.getOperator().orderMove(arcId, targetOwners).awaitValue();
+        cluster.getOperator().requestMove(arcId, targetOwners).awaitValue();
         cluster.awaitHealthy();
     }
 }

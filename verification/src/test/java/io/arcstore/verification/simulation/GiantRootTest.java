@@ -10,8 +10,8 @@ import io.arcstore.model.PositionCodec;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.CounterValue;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
-import io.arcstore.protocol.PieceRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.Document;
@@ -55,16 +55,16 @@ class GiantRootTest {
         heatRoot(appends);
 
         assertThat(measureBusiestShare(appends)).isLessThan(1.0 / 3);
-        assertThat(listPieces())
+        assertThat(listPartitions())
                 .filteredOn(arc -> arc.extent().stripe() != null)
                 .hasSize(4);
         assertThat(readOrderIds()).isEqualTo(IntStream.range(0, nextId).boxed().toList());
-        int pieceCount = listPieces().size();
+        int partitionCount = listPartitions().size();
 
         writeSingles(() -> SELLER + "/counter", 30);
         writeSingles(() -> ORDERS + "/" + (nextId - 1), 30);
 
-        assertThat(listPieces()).hasSize(pieceCount);
+        assertThat(listPartitions()).hasSize(partitionCount);
     }
 
     @Test
@@ -74,12 +74,12 @@ class GiantRootTest {
         heatRoot(inserts);
 
         assertThat(measureBusiestShare(inserts)).isLessThan(1.0 / 3);
-        assertThat(listPieces())
+        assertThat(listPartitions())
                 .hasSizeBetween(4, 6)
                 .allMatch(arc -> arc.extent().stripe() == null);
         long rootHash = cluster.getInspector().getPosition(SELLER).getRootHash();
         Interval rootInterval = new Interval(Position.fromHash(rootHash), Position.fromHash(rootHash + 1));
-        assertThat(listPieces())
+        assertThat(listPartitions())
                 .allMatch(arc -> rootInterval.encloses(arc.extent().interval()));
     }
 
@@ -125,22 +125,24 @@ class GiantRootTest {
                 .callController(new ControllerRequest.ChangeSettings(null, 1L << 20, null))
                 .awaitValue()
                 .requireType(ControllerResponse.Committed.class);
-        assertThat(listPieces()).hasSize(1);
+        assertThat(listPartitions()).hasSize(1);
 
         List<Integer> ids = readOrderIds(100, SECOND / 4);
 
         assertThat(ids).isEqualTo(IntStream.range(0, nextId).boxed().toList());
-        assertThat(listPieces().stream().flatMap(arc -> arc.owners().stream()).distinct())
+        assertThat(listPartitions().stream()
+                        .flatMap(arc -> arc.owners().stream())
+                        .distinct())
                 .hasSize(12);
         checker.awaitConvergence();
     }
 
     @Test
-    void emptiedPiecesAreNotContactedAgainUntilTheyChange() {
+    void emptiedPartitionsAreNotContactedAgainUntilTheyChange() {
         IntStream.range(0, 60).forEach(id -> client.put(ORDERS + "/" + id, "1").awaitValue());
         IntStream.range(1, 6)
                 .forEach(index -> cluster.getOperator()
-                        .orderRangeSplit(ORDERS + "/" + 10 * index)
+                        .requestRangeSplit(ORDERS + "/" + 10 * index)
                         .awaitValue());
         IntStream.range(5, 60).forEach(id -> client.delete(ORDERS + "/" + id).awaitValue());
         cluster.runFor(30 * SECOND);
@@ -152,7 +154,7 @@ class GiantRootTest {
         Set<Long> contactedArcIds = new TreeSet<>();
         cluster.getNetwork().addObserver(envelope -> {
             if (envelope.message() instanceof PeerMessage.Call call
-                    && call.request() instanceof PieceRequest.ReadPiece read) {
+                    && call.request() instanceof PartitionRequest.ReadPartition read) {
                 contactedArcIds.add(read.arcId());
             }
         });
@@ -178,7 +180,7 @@ class GiantRootTest {
                 .toString();
     }
 
-    /** Sends enough writes for the root to count as hot, and then as few as keep it hot until its pieces have moved. */
+    /** Sends enough writes for the root to count as hot, and then as few as keep it hot until its partitions have moved. */
     private void heatRoot(Supplier<String> coordinates) {
         writeBatches(coordinates, 16);
         writeSingles(coordinates, 45);
@@ -248,7 +250,7 @@ class GiantRootTest {
                 .toList();
     }
 
-    private List<Arc> listPieces() {
+    private List<Arc> listPartitions() {
         return cluster.getTopology()
                 .getArcIndex()
                 .findOverlapping(Interval.ofSubtree(cluster.getInspector().getPosition(SELLER)));

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class IdempotencyKeyTest {
     private static final String FIRST = "sellers/1/orders/10";
     private static final String SECOND = "sellers/1/orders/90";
-    private static final int MAX_RECORDED_RESULTS = 4;
+    private static final int MAX_DEDUPLICATION_ENTRIES = 4;
     private static final int KEY_BUDGET_BYTES = 5000;
 
     private final SimulatedCluster cluster = SimulatedCluster.start(
@@ -32,7 +32,7 @@ class IdempotencyKeyTest {
                             KEY_BUDGET_BYTES,
                             2000,
                             1 << 16,
-                            MAX_RECORDED_RESULTS,
+                            MAX_DEDUPLICATION_ENTRIES,
                             TimeUnit.SECONDS.toNanos(10),
                             MemberTree.DEFAULT_FAN_OUT)));
     private final SimulatedClient client = cluster.createClient();
@@ -41,10 +41,10 @@ class IdempotencyKeyTest {
     void keyOutlivesOtherWritesAMoveARestartAndTenMinutes() {
         Object version = writeBatch("key", "1");
         cluster.runFor(TimeUnit.SECONDS.toNanos(590));
-        for (int index = 0; index < 10 * MAX_RECORDED_RESULTS; index++) {
+        for (int index = 0; index < 10 * MAX_DEDUPLICATION_ENTRIES; index++) {
             client.put(FIRST, "2").awaitValue();
         }
-        cluster.getOperator().orderMove(1, List.of("n4", "n5", "n6")).awaitValue();
+        cluster.getOperator().requestMove(1, List.of("n4", "n5", "n6")).awaitValue();
         cluster.awaitHealthy();
         cluster.getNodes().forEach(node -> node.cutPower());
         cluster.getNodes().forEach(node -> node.start());
@@ -102,7 +102,7 @@ class IdempotencyKeyTest {
     }
 
     private void splitAt(String coordinate) {
-        cluster.getOperator().orderRangeSplit(coordinate).awaitValue();
+        cluster.getOperator().requestRangeSplit(coordinate).awaitValue();
         cluster.awaitHealthy();
     }
 

@@ -39,7 +39,7 @@ class LargeWriteTest {
         assertThat(membersByVersion).hasSize(20);
 
         for (String nodeId : cluster.getNodeIds()) {
-            cluster.getOperator().orderLeader(1, nodeId).awaitValue();
+            cluster.getOperator().requestLeader(1, nodeId).awaitValue();
             cluster.runFor(TimeUnit.SECONDS.toNanos(10));
             assertThat(cluster.createClient().awaitJson(COORDINATE))
                     .isEqualTo(PREFIX + "," + String.join(",", membersByVersion.values()) + "}");

@@ -36,7 +36,7 @@ class SimulationTest {
             "node_sealed_scans_skipped",
             "node_tentative_reads",
             "node_resolved_writes",
-            "seeds_with_ReadSinglePiece",
+            "seeds_with_ReadSinglePartition",
             "node_result_trims",
             "fault_at_SealInterval",
             "fault_at_BeginUnsealing",
@@ -92,7 +92,8 @@ class SimulationTest {
     @Test
     void seedsGiveTheSameTracesInAnotherJvm() throws IOException, InterruptedException {
         Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        Path.of(System.getProperty("java.coordinatorArc"), "bin", "java")
+                                .toString(),
                         "-cp",
                         System.getProperty("java.class.path"),
                         SimulatorCommand.class.getName(),

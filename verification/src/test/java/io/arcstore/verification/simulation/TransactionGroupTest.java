@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Concurrent writes that span the pieces of one root, and therefore share transactions. */
+/** Concurrent writes that span the partitions of one root, and therefore share transactions. */
 class TransactionGroupTest {
     private static final String SELLER = "sellers/7";
     private static final String SUMMARY = SELLER + "/summary";
@@ -31,7 +31,7 @@ class TransactionGroupTest {
     void concurrentBatchesShareTransactionsAndKeepTheirOwnVersions() {
         SimulatedCluster cluster = startSplitCluster(1);
         SimulatedClient client = cluster.createClient();
-        long startIndex = getHomeLogIndex(cluster);
+        long startIndex = getCoordinatorLogIndex(cluster);
 
         List<Reply<Long>> replies = IntStream.range(0, 200)
                 .mapToObj(id -> client.write(List.of(createOrder(id), Mutation.put(SUMMARY, Integer.toString(id)))))
@@ -40,7 +40,7 @@ class TransactionGroupTest {
         List<Long> versions = replies.stream().map(Reply::awaitValue).toList();
         assertThat(versions).doesNotHaveDuplicates();
         assertThat(client.awaitJson(SUMMARY)).isEqualTo(Integer.toString(versions.indexOf(Collections.max(versions))));
-        assertThat(getHomeLogIndex(cluster) - startIndex).isLessThan(60);
+        assertThat(getCoordinatorLogIndex(cluster) - startIndex).isLessThan(60);
     }
 
     @Test
@@ -98,7 +98,7 @@ class TransactionGroupTest {
     private static SimulatedCluster startSplitCluster(long seed) {
         SimulatedCluster cluster = SimulatedCluster.start(Environment.create(seed, null), ClusterConfig.of(6, 2));
         cluster.createClient().put(SUMMARY, "{}").awaitValue();
-        cluster.getOperator().orderStripeSplit(SELLER + "/orders", 2).awaitValue();
+        cluster.getOperator().requestStripeSplit(SELLER + "/orders", 2).awaitValue();
         cluster.awaitHealthy();
         return cluster;
     }
@@ -112,7 +112,7 @@ class TransactionGroupTest {
                 .findLeader(cluster.getInspector().getArc(coordinate).id());
     }
 
-    private static long getHomeLogIndex(SimulatedCluster cluster) {
+    private static long getCoordinatorLogIndex(SimulatedCluster cluster) {
         long arcId = cluster.getInspector().getArc(SELLER).id();
         return cluster.getInspector()
                 .findReplica(findLeader(cluster, SELLER), arcId)

@@ -72,7 +72,7 @@ final class ConvergenceCheck {
                 machine.getState(),
                 machine.getSeals(),
                 getDocuments(nodeId)
-                        .getDocuments(arc.extent().getLane(), arc.extent().interval())
+                        .getDocuments(arc.extent().getKeyPrefix(), arc.extent().interval())
                         .stream()
                         .map(document -> new ObservedDocument(
                                 document.position().toString(),

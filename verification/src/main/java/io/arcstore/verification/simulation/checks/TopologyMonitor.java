@@ -34,7 +34,7 @@ final class TopologyMonitor {
         if (known != null) {
             checkEqual(known, topology, nodeId);
         } else if (previous != null) {
-            countCompletedOrders(previous, topology);
+            countCompletedPlacementOperations(previous, topology);
             if (previous.getCluster().isDraining() && !topology.getCluster().isDraining()) {
                 checkResume(previous);
             }
@@ -60,12 +60,12 @@ final class TopologyMonitor {
         }
         for (Placement placement : drained.getPlacements()) {
             if (placement.isChanging()) {
-                throw new AssertionError(prefix + "an order was pending: " + placement);
+                throw new AssertionError(prefix + "a placement operation was pending: " + placement);
             }
         }
     }
 
-    private void countCompletedOrders(Topology previous, Topology next) {
+    private void countCompletedPlacementOperations(Topology previous, Topology next) {
         Coverage coverage = cluster.getEnvironment().coverage();
         for (Placement placement : next.getDeltaSince(previous.getEpoch()).placements()) {
             Arc arc = placement.arc();

@@ -95,8 +95,8 @@ final class WriteMonitor {
 
     private void countEviction(Request.Write write, Response response) {
         if (write.isRetry()
-                && response instanceof Response.Refusal refusal
-                && refusal.code() == ErrorCode.STALE_FLOOR
+                && response instanceof Response.ErrorResponse errorResponse
+                && errorResponse.code() == ErrorCode.STALE_FLOOR
                 && evictedIds.add(write.id())) {
             cluster.getEnvironment().coverage().increment("retries_after_eviction");
         }

@@ -11,7 +11,7 @@ import io.arcstore.node.Node;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.raft.RaftLog;
-import io.arcstore.raft.Replica;
+import io.arcstore.raft.RaftNode;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,7 @@ public final class ClusterInspector {
 
     /**
      * Returns why the cluster is not healthy, or null. In a healthy cluster every member runs on the newest epoch and
-     * holds only its own replicas, no order or transaction is pending, and every arc has a leader and all of its voters.
+     * holds only its own replicas, no placement operation or transaction is pending, and every arc has a leader and all of its voters.
      */
     public @Nullable String findProblem() {
         Topology topology = getTopology();
@@ -90,7 +90,7 @@ public final class ClusterInspector {
         return topology.getCluster().isRebalancing() ? "the cluster is still rebalancing" : null;
     }
 
-    /** Returns whether a node runs on the newest epoch with exactly its own replicas, each on a committed seat. */
+    /** Returns whether a node runs on the newest epoch with exactly its own replicas, each a committed voter. */
     public boolean isRecovered(String nodeId) {
         return isRecovered(nodeId, getTopology());
     }
@@ -130,10 +130,10 @@ public final class ClusterInspector {
                 .map(Placement::arc)
                 .toList();
         return owned.size() == listReplicas(nodeId).size()
-                && owned.stream().allMatch(arc -> hasCommittedSeat(nodeId, arc));
+                && owned.stream().allMatch(arc -> isCommittedVoter(nodeId, arc));
     }
 
-    private boolean hasCommittedSeat(String nodeId, Arc arc) {
+    private boolean isCommittedVoter(String nodeId, Arc arc) {
         ArcReplica replica = findReplica(nodeId, arc.id());
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
         return replica != null
@@ -154,7 +154,7 @@ public final class ClusterInspector {
             return "has no leader";
         }
         if (placement.isChanging() || placement.isFencePending()) {
-            return "has a pending order";
+            return "has a pending placement operation";
         }
         if (!leader.getRaft().getLiveVoters().containsAll(arc.owners())) {
             return "lacks a voter";
@@ -170,7 +170,7 @@ public final class ClusterInspector {
     }
 
     private static String describeReplica(ArcReplica replica) {
-        Replica raft = replica.getRaft();
+        RaftNode raft = replica.getRaft();
         RaftLog log = raft.getLog();
         ArcStateMachine machine = replica.findMachine();
         String state = machine != null

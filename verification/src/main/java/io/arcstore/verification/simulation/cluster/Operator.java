@@ -4,7 +4,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
 import io.arcstore.controller.ControllerHost;
-import io.arcstore.controller.ManualOrders;
+import io.arcstore.controller.ManualPlacementOperations;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
@@ -30,12 +30,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Administers a simulated cluster. Requests travel over the network from the host "operator". Orders for single arcs,
+ * Administers a simulated cluster. Requests travel over the network from the host "operator". Placement operations for single arcs,
  * which only the planner gives in production, are committed directly on the leader of the controller.
  */
 public final class Operator {
     private static final long TIMEOUT_NANOS = 10 * SECOND;
-    private static final long ORDER_RETRY_NANOS = 50 * MILLISECOND;
+    private static final long PLACEMENT_RETRY_NANOS = 50 * MILLISECOND;
 
     private final SimulatedCluster cluster;
     private final ClientProcess process;
@@ -45,7 +45,7 @@ public final class Operator {
         this.process = process;
     }
 
-    /** Calls the leader of the controller. A {@link Response.Refusal} is a value of the reply, not a failure. */
+    /** Calls the leader of the controller. A {@link Response.ErrorResponse} is a value of the reply, not a failure. */
     public Reply<Response> callController(ControllerRequest request) {
         Reply<Response> reply = createReply();
         process.getRouter().adoptTopology(cluster.getTopology());
@@ -98,36 +98,38 @@ public final class Operator {
                 && progress.pendingArcIds().isEmpty();
     }
 
-    /** Orders a move. Like each order, it yields the epoch that has the order, and the arc carries it out afterwards. */
-    public Reply<Long> orderMove(long arcId, List<String> targetOwners) {
-        return commitOrder(
+    /** Requests a move. Like each placement operation, it yields the epoch that has the placement operation, and the arc carries it out afterwards. */
+    public Reply<Long> requestMove(long arcId, List<String> targetOwners) {
+        return commitPlacementOperation(
                 "move arc " + arcId + " to " + targetOwners,
-                base -> canMove(base, arcId, targetOwners) ? ManualOrders.draftMove(base, arcId, targetOwners) : null);
+                base -> canMove(base, arcId, targetOwners)
+                        ? ManualPlacementOperations.draftMove(base, arcId, targetOwners)
+                        : null);
     }
 
-    public Reply<Long> orderLeader(long arcId, String nodeId) {
-        return commitOrder(
+    public Reply<Long> requestLeader(long arcId, String nodeId) {
+        return commitPlacementOperation(
                 "prefer " + nodeId + " as leader of arc " + arcId,
                 base -> base.findPlacement(arcId) == null
                         ? null
-                        : ManualOrders.draftPreferredLeader(base, arcId, nodeId));
+                        : ManualPlacementOperations.draftPreferredLeader(base, arcId, nodeId));
     }
 
-    /** Orders a split just before {@code coordinate}, which may be a root or lie inside one. */
-    public Reply<Long> orderRangeSplit(String coordinate) {
+    /** Requests a split just before {@code coordinate}, which may be a root or lie inside one. */
+    public Reply<Long> requestRangeSplit(String coordinate) {
         Position position = cluster.getInspector().getPosition(coordinate);
         boolean isRoot = Coordinate.parse(coordinate).segments().size() <= RootDepths.DEFAULT_DEPTH;
         List<Position> boundaries = List.of(isRoot ? Position.fromHash(position.getRootHash()) : position);
-        return orderSplit(
+        return requestSplit(
                 "split before " + coordinate,
                 position,
                 (epoch, firstArcId) -> new Split.RangeSplit(epoch, firstArcId, boundaries));
     }
 
-    /** Orders the part of {@code collection} above its highest child to be divided into stripes. */
-    public Reply<Long> orderStripeSplit(String collection, int stripeCount) {
+    /** Requests the part of {@code collection} above its highest child to be divided into stripes. */
+    public Reply<Long> requestStripeSplit(String collection, int stripeCount) {
         Position position = cluster.getInspector().getPosition(collection);
-        return orderSplit(
+        return requestSplit(
                 "split " + collection + " into " + stripeCount + " stripes",
                 cluster.getInspector().getPosition(collection + "/" + Character.toString(Character.MAX_CODE_POINT)),
                 (epoch, firstArcId) -> new Split.StripeSplit(epoch, firstArcId, position, stripeCount));
@@ -142,17 +144,20 @@ public final class Operator {
                         .allMatch(member -> member != null && !member.isLeaving());
     }
 
-    private Reply<Long> orderSplit(String description, Position position, BiFunction<Long, Long, Split> factory) {
-        return commitOrder(description, base -> {
+    private Reply<Long> requestSplit(String description, Position position, BiFunction<Long, Long, Split> factory) {
+        return commitPlacementOperation(description, base -> {
             long arcId = Objects.requireNonNull(base.getArcIndex().findContaining(position))
                     .id();
-            return base.getPlacement(arcId).isChanging() ? null : ManualOrders.draftSplit(base, arcId, factory);
+            return base.getPlacement(arcId).isChanging()
+                    ? null
+                    : ManualPlacementOperations.draftSplit(base, arcId, factory);
         });
     }
 
-    private Reply<Long> commitOrder(String description, Function<Topology, @Nullable TopologyDelta> drafter) {
+    private Reply<Long> commitPlacementOperation(
+            String description, Function<Topology, @Nullable TopologyDelta> drafter) {
         cluster.getEnvironment().trace().recordEvent("ORDER", description);
-        PendingOrder order = new PendingOrder(description, drafter);
+        PendingPlacementOperation order = new PendingPlacementOperation(description, drafter);
         order.attemptCommit();
         return order.reply;
     }
@@ -161,8 +166,8 @@ public final class Operator {
         return new Reply<>(cluster.getEnvironment().events());
     }
 
-    /** Repeats an order until it commits or times out. Its drafter returns null while the order is not allowed. */
-    private final class PendingOrder {
+    /** Repeats a placement operation until it commits or times out. Its drafter returns null while the operation is not allowed. */
+    private final class PendingPlacementOperation {
         private final Reply<Long> reply = createReply();
         private final EventQueue events = cluster.getEnvironment().events();
         private final long deadlineNanos = events.getNanos() + TIMEOUT_NANOS;
@@ -170,7 +175,7 @@ public final class Operator {
         private final Function<Topology, @Nullable TopologyDelta> drafter;
         private @Nullable NodeProcess committingProcess;
 
-        PendingOrder(String description, Function<Topology, @Nullable TopologyDelta> drafter) {
+        PendingPlacementOperation(String description, Function<Topology, @Nullable TopologyDelta> drafter) {
             this.description = description;
             this.drafter = drafter;
         }
@@ -181,7 +186,8 @@ public final class Operator {
             }
             if (events.getNanos() >= deadlineNanos) {
                 reply.fail(new ArcstoreException(
-                        ErrorCode.OUTCOME_UNKNOWN, "no controller confirmed the order to " + description));
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "no controller confirmed the placement operation to " + description));
                 return;
             }
             String leaderId = cluster.getInspector().findLeader(Arc.CONTROLLER_ID);
@@ -191,7 +197,7 @@ public final class Operator {
                 committingProcess = leader;
                 leader.getLoop().execute(() -> commitOn(leader.getEndpoint().getControllerHost()));
             }
-            events.schedule(ORDER_RETRY_NANOS, this::attemptCommit);
+            events.schedule(PLACEMENT_RETRY_NANOS, this::attemptCommit);
         }
 
         private void commitOn(ControllerHost host) {

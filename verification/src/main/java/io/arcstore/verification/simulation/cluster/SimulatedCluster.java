@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes, clients and network of one run. Time passes only inside {@link #runFor} and the methods that await. */
 public final class SimulatedCluster {
-    /** How long a cluster without faults may take for any recovery or order. */
+    /** How long a cluster without faults may take for any recovery or placement operation. */
     public static final long PROGRESS_TIMEOUT_NANOS = 120 * SECOND;
 
     private static final long JOIN_INTERVAL_NANOS = 50 * MILLISECOND;

@@ -26,33 +26,33 @@ import org.pcollections.TreePMap;
 public final class DocumentTable implements StoreView {
     static final DocumentTable EMPTY = new DocumentTable(List.of(), List.of());
 
-    private final List<TreePMap<Position, StoredDocument>> lanes;
+    private final List<TreePMap<Position, StoredDocument>> keyPrefixes;
 
     private final List<MarkDamaged> marks;
 
-    private DocumentTable(List<TreePMap<Position, StoredDocument>> lanes, List<MarkDamaged> marks) {
-        this.lanes = lanes;
+    private DocumentTable(List<TreePMap<Position, StoredDocument>> keyPrefixes, List<MarkDamaged> marks) {
+        this.keyPrefixes = keyPrefixes;
         this.marks = marks;
     }
 
     @Override
-    public @Nullable StoredDocument findDocument(int lane, Position position) {
-        checkIntact(lane, Interval.ofDocument(position));
-        return lane < lanes.size() ? lanes.get(lane).get(position) : null;
+    public @Nullable StoredDocument findDocument(int keyPrefix, Position position) {
+        checkIntact(keyPrefix, Interval.ofDocument(position));
+        return keyPrefix < keyPrefixes.size() ? keyPrefixes.get(keyPrefix).get(position) : null;
     }
 
     @Override
-    public DocumentCursor openCursor(int lane, Interval interval, boolean isDescending) {
+    public DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending) {
         if (interval.isEmpty()) {
             throw new IllegalArgumentException("the interval of a cursor must not be empty, but is " + interval);
         }
-        return new Cursor(lane, interval, isDescending);
+        return new Cursor(keyPrefix, interval, isDescending);
     }
 
     @Override
-    public @Nullable Interval findDamagedInterval(int lane, Interval interval) {
+    public @Nullable Interval findDamagedInterval(int keyPrefix, Interval interval) {
         return marks.stream()
-                .filter(mark -> mark.lane() == lane && mark.interval().overlaps(interval))
+                .filter(mark -> mark.keyPrefix() == keyPrefix && mark.interval().overlaps(interval))
                 .map(mark -> mark.interval().intersect(interval))
                 .min(Comparator.comparing(Interval::start))
                 .orElse(null);
@@ -62,16 +62,16 @@ public final class DocumentTable implements StoreView {
         return !marks.isEmpty();
     }
 
-    public List<StoredDocument> getDocuments(int lane, Interval interval) {
-        return List.copyOf(getRange(lane, interval).values());
+    public List<StoredDocument> getDocuments(int keyPrefix, Interval interval) {
+        return List.copyOf(getRange(keyPrefix, interval).values());
     }
 
     public int getDocumentCount() {
-        return lanes.stream().mapToInt(Map::size).sum();
+        return keyPrefixes.stream().mapToInt(Map::size).sum();
     }
 
-    Usage measureUsage(int lane, Interval interval) {
-        NavigableMap<Position, StoredDocument> range = getRange(lane, interval);
+    Usage measureUsage(int keyPrefix, Interval interval) {
+        NavigableMap<Position, StoredDocument> range = getRange(keyPrefix, interval);
         long byteCount = 0;
         for (StoredDocument document : range.values()) {
             byteCount += document.getByteCount();
@@ -82,69 +82,72 @@ public final class DocumentTable implements StoreView {
     /** Returns the table after {@code operation}: this one if it does not concern documents. */
     DocumentTable apply(StoreOperation operation) {
         if (operation instanceof MarkDamaged mark) {
-            return changeMarks(mark.lane(), marked -> marked.add(mark.interval()));
+            return changeMarks(mark.keyPrefix(), marked -> marked.add(mark.interval()));
         }
         return switch (operation) {
             case StoreOperation.PutDocument put ->
-                changeLane(put.lane(), lane -> lane.plus(put.document().position(), put.document()))
+                changeKeyPrefix(
+                                put.keyPrefix(),
+                                keyPrefix -> keyPrefix.plus(put.document().position(), put.document()))
                         .removeMarks(
-                                put.lane(), Interval.ofDocument(put.document().position()));
+                                put.keyPrefix(),
+                                Interval.ofDocument(put.document().position()));
             case StoreOperation.DeleteDocument delete ->
-                changeLane(delete.lane(), lane -> lane.minus(delete.position()))
-                        .removeMarks(delete.lane(), Interval.ofDocument(delete.position()));
+                changeKeyPrefix(delete.keyPrefix(), keyPrefix -> keyPrefix.minus(delete.position()))
+                        .removeMarks(delete.keyPrefix(), Interval.ofDocument(delete.position()));
             case StoreOperation.DeleteInterval delete ->
-                changeLane(
-                                delete.lane(),
-                                lane -> lane.minusAll(getRange(delete.lane(), delete.interval())
+                changeKeyPrefix(
+                                delete.keyPrefix(),
+                                keyPrefix -> keyPrefix.minusAll(getRange(delete.keyPrefix(), delete.interval())
                                         .keySet()))
-                        .removeMarks(delete.lane(), delete.interval());
+                        .removeMarks(delete.keyPrefix(), delete.interval());
             default -> this;
         };
     }
 
-    private DocumentTable changeLane(int lane, UnaryOperator<TreePMap<Position, StoredDocument>> change) {
-        List<TreePMap<Position, StoredDocument>> copy = new ArrayList<>(lanes);
-        while (copy.size() <= lane) {
+    private DocumentTable changeKeyPrefix(int keyPrefix, UnaryOperator<TreePMap<Position, StoredDocument>> change) {
+        List<TreePMap<Position, StoredDocument>> copy = new ArrayList<>(keyPrefixes);
+        while (copy.size() <= keyPrefix) {
             copy.add(TreePMap.empty());
         }
-        copy.set(lane, change.apply(copy.get(lane)));
+        copy.set(keyPrefix, change.apply(copy.get(keyPrefix)));
         return new DocumentTable(copy, marks);
     }
 
-    private DocumentTable removeMarks(int lane, Interval interval) {
-        return marks.isEmpty() ? this : changeMarks(lane, marked -> marked.remove(interval));
+    private DocumentTable removeMarks(int keyPrefix, Interval interval) {
+        return marks.isEmpty() ? this : changeMarks(keyPrefix, marked -> marked.remove(interval));
     }
 
-    private DocumentTable changeMarks(int lane, Consumer<IntervalSet> change) {
+    private DocumentTable changeMarks(int keyPrefix, Consumer<IntervalSet> change) {
         IntervalSet marked = new IntervalSet();
         List<MarkDamaged> changed = new ArrayList<>();
         for (MarkDamaged mark : marks) {
-            if (mark.lane() == lane) {
+            if (mark.keyPrefix() == keyPrefix) {
                 marked.add(mark.interval());
             } else {
                 changed.add(mark);
             }
         }
         change.accept(marked);
-        marked.toList().forEach(interval -> changed.add(new MarkDamaged(lane, interval)));
-        return new DocumentTable(lanes, changed);
+        marked.toList().forEach(interval -> changed.add(new MarkDamaged(keyPrefix, interval)));
+        return new DocumentTable(keyPrefixes, changed);
     }
 
-    private void checkIntact(int lane, Interval interval) {
-        Interval damaged = marks.isEmpty() ? null : findDamagedInterval(lane, interval);
+    private void checkIntact(int keyPrefix, Interval interval) {
+        Interval damaged = marks.isEmpty() ? null : findDamagedInterval(keyPrefix, interval);
         if (damaged != null) {
-            throw new DamagedDataException(damaged + " of lane " + lane + " is damaged");
+            throw new DamagedDataException(damaged + " of key prefix " + keyPrefix + " is damaged");
         }
     }
 
-    private NavigableMap<Position, StoredDocument> getRange(int lane, Interval interval) {
-        return lane >= lanes.size() || interval.isEmpty()
+    private NavigableMap<Position, StoredDocument> getRange(int keyPrefix, Interval interval) {
+        return keyPrefix >= keyPrefixes.size() || interval.isEmpty()
                 ? Collections.emptyNavigableMap()
-                : lanes.get(lane).subMap(interval.start(), true, interval.end(), false);
+                : keyPrefixes.get(keyPrefix).subMap(interval.start(), true, interval.end(), false);
     }
 
     private final class Cursor implements DocumentCursor {
-        private final int lane;
+        private final int keyPrefix;
         private final Interval interval;
         private final NavigableMap<Position, StoredDocument> range;
         private final boolean isDescending;
@@ -154,10 +157,10 @@ public final class DocumentTable implements StoreView {
 
         private @Nullable StoredDocument current;
 
-        Cursor(int lane, Interval interval, boolean isDescending) {
-            this.lane = lane;
+        Cursor(int keyPrefix, Interval interval, boolean isDescending) {
+            this.keyPrefix = keyPrefix;
             this.interval = interval;
-            this.range = getRange(lane, interval);
+            this.range = getRange(keyPrefix, interval);
             this.isDescending = isDescending;
             this.boundary = isDescending ? Position.MAX.getSubtreeEnd() : Position.MIN;
         }
@@ -172,7 +175,7 @@ public final class DocumentTable implements StoreView {
                     : new Interval(
                             boundary,
                             entry == null ? interval.end() : entry.getKey().getSuccessor());
-            checkIntact(lane, passed.intersect(interval));
+            checkIntact(keyPrefix, passed.intersect(interval));
             if (entry == null) {
                 return null;
             }

@@ -91,12 +91,12 @@ public final class SimulatedDocumentStore implements DocumentStore {
     }
 
     @Override
-    public DocumentImport startImport(long arcId, int lane) {
+    public DocumentImport startImport(long arcId, int keyPrefix) {
         List<StoreOperation.PutDocument> puts = new ArrayList<>();
         return new DocumentImport() {
             @Override
             public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
-                documents.forEach(document -> puts.add(new StoreOperation.PutDocument(arcId, lane, document)));
+                documents.forEach(document -> puts.add(new StoreOperation.PutDocument(arcId, keyPrefix, document)));
                 disk.loop.post(disk.drawLatency(), onAppended);
             }
 
@@ -109,8 +109,8 @@ public final class SimulatedDocumentStore implements DocumentStore {
             public void commit() {
                 for (StoreOperation.PutDocument put : puts) {
                     Position position = put.document().position();
-                    if (getDocuments().findDamagedInterval(lane, Interval.ofDocument(position)) == null
-                            && getDocuments().findDocument(lane, position) != null) {
+                    if (getDocuments().findDamagedInterval(keyPrefix, Interval.ofDocument(position)) == null
+                            && getDocuments().findDocument(keyPrefix, position) != null) {
                         throw new IllegalStateException("the imported position " + position + " holds a document");
                     }
                 }
@@ -160,7 +160,8 @@ public final class SimulatedDocumentStore implements DocumentStore {
                 ? Usage.ZERO
                 : getDocuments()
                         .measureUsage(
-                                tracked.operation().lane(), tracked.operation().interval())
+                                tracked.operation().keyPrefix(),
+                                tracked.operation().interval())
                         .add(tracked.error());
     }
 
@@ -181,8 +182,8 @@ public final class SimulatedDocumentStore implements DocumentStore {
     }
 
     /** Makes {@code interval} unreadable, without any sign of it. */
-    public void injectDamage(int lane, Interval interval) {
-        latentDamage.add(new MarkDamaged(lane, interval));
+    public void injectDamage(int keyPrefix, Interval interval) {
+        latentDamage.add(new MarkDamaged(keyPrefix, interval));
     }
 
     /** Returns whether any damage is latent or marked. */
@@ -205,9 +206,9 @@ public final class SimulatedDocumentStore implements DocumentStore {
     }
 
     /** A crash can undo an unflushed repair. */
-    boolean mayBeDamaged(int lane, Interval interval) {
+    boolean mayBeDamaged(int keyPrefix, Interval interval) {
         return versions.subList(durableIndex, versions.size()).stream()
-                .anyMatch(version -> StoreContent.isDamaged(version.documents(), latentDamage, lane, interval));
+                .anyMatch(version -> StoreContent.isDamaged(version.documents(), latentDamage, keyPrefix, interval));
     }
 
     StoreContent drawSurvivingContent() {
@@ -228,12 +229,12 @@ public final class SimulatedDocumentStore implements DocumentStore {
     /** A document that is written after the damage goes to another file. */
     private void excludeFromLatentDamage(StoreOperation.PutDocument put) {
         for (MarkDamaged mark : List.copyOf(latentDamage)) {
-            if (mark.lane() == put.lane()
+            if (mark.keyPrefix() == put.keyPrefix()
                     && mark.interval().contains(put.document().position())) {
                 IntervalSet remainder = IntervalSet.copyOf(List.of(mark.interval()));
                 remainder.remove(Interval.ofDocument(put.document().position()));
                 latentDamage.remove(mark);
-                remainder.toList().forEach(part -> latentDamage.add(new MarkDamaged(mark.lane(), part)));
+                remainder.toList().forEach(part -> latentDamage.add(new MarkDamaged(mark.keyPrefix(), part)));
             }
         }
     }
@@ -249,9 +250,9 @@ public final class SimulatedDocumentStore implements DocumentStore {
         int markCount = latentDamage.size();
         for (MarkDamaged mark : latentDamage) {
             DocumentTable documents =
-                    getDocuments().apply(new StoreOperation.DeleteInterval(0, mark.lane(), mark.interval()));
-            for (StoredDocument old : initialContent.documents.getDocuments(mark.lane(), mark.interval())) {
-                documents = documents.apply(new StoreOperation.PutDocument(0, mark.lane(), old));
+                    getDocuments().apply(new StoreOperation.DeleteInterval(0, mark.keyPrefix(), mark.interval()));
+            for (StoredDocument old : initialContent.documents.getDocuments(mark.keyPrefix(), mark.interval())) {
+                documents = documents.apply(new StoreOperation.PutDocument(0, mark.keyPrefix(), old));
             }
             addDurableVersion(documents.apply(mark));
         }
@@ -267,7 +268,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
     }
 
     private void startMeasurement(TrackUsage track, DocumentTable documents) {
-        Usage actual = documents.measureUsage(track.lane(), track.interval());
+        Usage actual = documents.measureUsage(track.keyPrefix(), track.interval());
         Usage error = track.estimate().add(new Usage(-actual.documentCount(), -actual.byteCount()));
         TrackedArc estimated = new TrackedArc(track, error, false);
         trackedArcs.put(track.arcId(), estimated);
@@ -311,10 +312,10 @@ public final class SimulatedDocumentStore implements DocumentStore {
                 return addLatentDamage(documents);
             }
             Interval everything = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
-            List<MarkDamaged> allLanes = IntStream.rangeClosed(0, Stripe.MAX_COUNT)
-                    .mapToObj(lane -> new MarkDamaged(lane, everything))
+            List<MarkDamaged> allKeyPrefixes = IntStream.rangeClosed(0, Stripe.MAX_COUNT)
+                    .mapToObj(keyPrefix -> new MarkDamaged(keyPrefix, everything))
                     .toList();
-            return new UnreadableView(documents, allLanes, () -> {});
+            return new UnreadableView(documents, allKeyPrefixes, () -> {});
         }
 
         private void checkOpen() {

@@ -114,10 +114,10 @@ public final class SimulatedNode {
     }
 
     /** Returns whether the data directory has latent or marked damage in {@code interval}, or would have after a crash. */
-    public boolean isDamaged(int lane, Interval interval) {
+    public boolean isDamaged(int keyPrefix, Interval interval) {
         return process == null
-                ? image.storeContent.isDamaged(lane, interval)
-                : process.getDisk().getStore().mayBeDamaged(lane, interval);
+                ? image.storeContent.isDamaged(keyPrefix, interval)
+                : process.getDisk().getStore().mayBeDamaged(keyPrefix, interval);
     }
 
     boolean isPoweredOn() {

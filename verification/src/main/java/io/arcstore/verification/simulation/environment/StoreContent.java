@@ -23,15 +23,16 @@ final class StoreContent {
         return copy;
     }
 
-    boolean isDamaged(int lane, Interval interval) {
-        return isDamaged(documents, latentDamage, lane, interval);
+    boolean isDamaged(int keyPrefix, Interval interval) {
+        return isDamaged(documents, latentDamage, keyPrefix, interval);
     }
 
     static boolean isDamaged(
-            DocumentTable table, List<StoreOperation.MarkDamaged> latent, int lane, Interval interval) {
-        return table.findDamagedInterval(lane, interval) != null
+            DocumentTable table, List<StoreOperation.MarkDamaged> latent, int keyPrefix, Interval interval) {
+        return table.findDamagedInterval(keyPrefix, interval) != null
                 || latent.stream()
-                        .anyMatch(mark -> mark.lane() == lane && mark.interval().overlaps(interval));
+                        .anyMatch(mark ->
+                                mark.keyPrefix() == keyPrefix && mark.interval().overlaps(interval));
     }
 
     /** Applies {@code batch}, whose effect on the documents is already known as {@code resultingDocuments}. */

@@ -28,13 +28,13 @@ final class UnreadableView implements StoreView {
     }
 
     @Override
-    public @Nullable StoredDocument findDocument(int lane, Position position) {
-        return reportFailure(() -> readableDocuments.findDocument(lane, position));
+    public @Nullable StoredDocument findDocument(int keyPrefix, Position position) {
+        return reportFailure(() -> readableDocuments.findDocument(keyPrefix, position));
     }
 
     @Override
-    public DocumentCursor openCursor(int lane, Interval interval, boolean isDescending) {
-        DocumentCursor cursor = readableDocuments.openCursor(lane, interval, isDescending);
+    public DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending) {
+        DocumentCursor cursor = readableDocuments.openCursor(keyPrefix, interval, isDescending);
         return new DocumentCursor() {
             @Override
             public @Nullable Position advance() {
@@ -59,8 +59,8 @@ final class UnreadableView implements StoreView {
     }
 
     @Override
-    public @Nullable Interval findDamagedInterval(int lane, Interval interval) {
-        return documents.findDamagedInterval(lane, interval);
+    public @Nullable Interval findDamagedInterval(int keyPrefix, Interval interval) {
+        return documents.findDamagedInterval(keyPrefix, interval);
     }
 
     private <T> @Nullable T reportFailure(Supplier<@Nullable T> read) {

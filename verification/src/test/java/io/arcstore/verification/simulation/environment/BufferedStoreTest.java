@@ -24,7 +24,7 @@ class BufferedStoreTest {
         Extent extent = new Extent(new Interval(Position.fromHash(0), Position.MAX), null);
         disk.setStoreHung(true);
 
-        store.add(new StoreOperation.TrackUsage(ARC_ID, extent.getLane(), extent.interval(), Usage.ZERO), 0);
+        store.add(new StoreOperation.TrackUsage(ARC_ID, extent.getKeyPrefix(), extent.interval(), Usage.ZERO), 0);
         assertThat(store.isUsageExact(ARC_ID)).as("in the open batch").isFalse();
 
         store.runAfterWrites(() -> {});

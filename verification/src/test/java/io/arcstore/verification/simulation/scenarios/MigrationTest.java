@@ -35,11 +35,11 @@ class MigrationTest extends Scenario {
         for (int id = 0; id < 200; id++) {
             String coordinate = ORDERS + "/" + id;
             if (id % 30 == 29) {
-                operator.orderRangeSplit(coordinate);
+                operator.requestRangeSplit(coordinate);
             } else if (id == 105) {
-                operator.orderStripeSplit(ORDERS, 3);
+                operator.requestStripeSplit(ORDERS, 3);
             } else if (id % 10 == 0) {
-                operator.orderMove(inspector.getArc(coordinate).id(), random.drawElements(cluster.getNodeIds(), 3));
+                operator.requestMove(inspector.getArc(coordinate).id(), random.drawElements(cluster.getNodeIds(), 3));
             }
             inserts.add(client.put(coordinate, createValue(id)));
             cluster.runFor(random.nextLong(60 * MILLISECOND));
@@ -76,13 +76,13 @@ class MigrationTest extends Scenario {
     void lateChunkOfAnAbortedMoveDoesNotRestoreADeletedDocument() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         MessageHold oldChunks = holdMessagesTo("n4", PeerMessage.SnapshotChunk.class);
-        operator.orderMove(ARC_ID, OWNERS_WITH_N4);
+        operator.requestMove(ARC_ID, OWNERS_WITH_N4);
         awaitHeldMessage(oldChunks);
         moveArc(ARC_ID, OWNERS);
         client.delete(PROFILE).awaitValue();
         oldChunks.stopCapturing();
         MessageHold newChunks = holdMessagesTo("n4", PeerMessage.SnapshotChunk.class);
-        operator.orderMove(ARC_ID, OWNERS_WITH_N4);
+        operator.requestMove(ARC_ID, OWNERS_WITH_N4);
         awaitHeldMessage(newChunks);
 
         oldChunks.release();
@@ -131,7 +131,7 @@ class MigrationTest extends Scenario {
         assertThat(operator.changeMembers(new ControllerRequest.RemoveNodes(List.of("n3")))
                         .awaitValue())
                 .isInstanceOfSatisfying(
-                        Response.Refusal.class,
-                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
+                        Response.ErrorResponse.class,
+                        errorResponse -> assertThat(errorResponse.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
     }
 }

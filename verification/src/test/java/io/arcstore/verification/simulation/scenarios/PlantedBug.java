@@ -16,15 +16,15 @@ enum PlantedBug implements Runnable {
     FORGET_RECOVERY_TERM,
     RECOVER_WITHOUT_CONTROLLER,
     SKIP_READ_PROBE,
-    IGNORE_WITNESS_TERM,
-    IGNORE_WITNESS_LOG,
+    IGNORE_CONFIRMING_VOTER_TERM,
+    IGNORE_CONFIRMING_VOTER_LOG,
     IGNORE_PROBED_TERM,
-    IGNORE_PROBED_TOKEN,
+    IGNORE_PROBED_INCARNATION_ID,
     SKIP_EPOCH_CHECK_AT_APPLY,
     SKIP_FENCE_CHECK_AT_APPLY,
     RESUME_AROUND_PEER,
     APPLY_RETRY_TWICE,
-    IGNORE_EVICTION_FLOOR,
+    IGNORE_LOW_WATERMARK,
     KEEP_DOCUMENTS_AFTER_MOVE,
     READ_THROUGH_TRANSACTION_LOCK,
     SKIP_CROSS_ARC_VALIDATION,
@@ -34,7 +34,7 @@ enum PlantedBug implements Runnable {
     RESOLVE_BEFORE_UNAPPLIED_WRITE,
     READ_BEFORE_COMMITTED_WRITE,
     IGNORE_UNWRITTEN_CHANGES,
-    SKIP_SINGLE_PIECE_PROBE,
+    SKIP_SINGLE_PARTITION_PROBE,
     DELETE_BY_STALE_TOPOLOGY,
     FORGET_TERM_OF_EMPTY_REPLICA,
     TRUST_OLD_DISK,
@@ -47,20 +47,21 @@ enum PlantedBug implements Runnable {
             case ACKNOWLEDGE_BEFORE_SYNC ->
                 List.of(redirectCalls("raft.Follower", "getDurableIndex", "getSubmittedIndex"));
             case ACKNOWLEDGE_OVERWRITTEN_ENTRY -> List.of(replaceCalls("raft.Follower", "onTruncate", 0));
-            case VOTE_FROM_OLD_DISK -> List.of(replaceCalls("raft.Replica", "nextLong", 1L));
+            case VOTE_FROM_OLD_DISK -> List.of(replaceCalls("raft.RaftNode", "nextLong", 1L));
             case FORGET_RECOVERY_TERM ->
                 List.of(
                         replaceCalls("raft.RaftLog", "currentTerm", 0L),
                         replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
             case RECOVER_WITHOUT_CONTROLLER -> List.of(runCallbackAtOnce("raft.Election", "confirmInvolvedNodes"));
             case SKIP_READ_PROBE -> List.of(replaceCalls("node.read.ReadConfirmer", "isQuorum", 1));
-            case IGNORE_WITNESS_TERM -> List.of(replaceCalls("node.read.ReadConfirmer", "term", 0L));
-            case IGNORE_PROBED_TERM -> List.of(replaceCalls("routing.WitnessCall", "term", 0L));
-            case IGNORE_PROBED_TOKEN ->
+            case IGNORE_CONFIRMING_VOTER_TERM -> List.of(replaceCalls("node.read.ReadConfirmer", "term", 0L));
+            case IGNORE_PROBED_TERM -> List.of(replaceCalls("routing.ConfirmingVoterCall", "term", 0L));
+            case IGNORE_PROBED_INCARNATION_ID ->
                 List.of(
-                        replaceCalls("routing.WitnessCall", "token", 0L),
-                        replaceCalls("node.read.ReadBarrier", "token", 0L));
-            case IGNORE_WITNESS_LOG -> List.of(replaceCalls("node.read.Witness", "findLastAffecting", 0L));
+                        replaceCalls("routing.ConfirmingVoterCall", "incarnationId", 0L),
+                        replaceCalls("node.read.ReadBarrier", "incarnationId", 0L));
+            case IGNORE_CONFIRMING_VOTER_LOG ->
+                List.of(replaceCalls("node.read.ConfirmingVoter", "findLastAffecting", 0L));
             case SKIP_EPOCH_CHECK_AT_APPLY ->
                 List.of(replaceCalls("node.state.ArcStateMachine", "screenWrite", ConstantDescs.NULL));
             case SKIP_FENCE_CHECK_AT_APPLY -> List.of(replaceCalls("node.state.ArcStateMachine", "isClosed", 0));
@@ -69,14 +70,15 @@ enum PlantedBug implements Runnable {
                 List.of(
                         replaceCalls("node.state.ArcStateMachine", "find", ConstantDescs.NULL),
                         replaceCalls("node.write.WriteService$PendingWrite", "find", ConstantDescs.NULL));
-            case IGNORE_EVICTION_FLOOR ->
-                List.of(replaceCalls("node.state.ArcStateMachine", "floorIndex", Long.MAX_VALUE));
+            case IGNORE_LOW_WATERMARK ->
+                List.of(replaceCalls("node.state.ArcStateMachine", "lowWatermark", Long.MAX_VALUE));
             case KEEP_DOCUMENTS_AFTER_MOVE -> List.of(replaceCalls("node.state.ArcStateMachine", "deleteDocuments", 0));
             case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("node.crossarc.ReadAttempt", "lastVersion", 0L));
             case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
             case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotHeader", "loadSeals", 0));
-            case SKIP_SINGLE_PIECE_PROBE -> List.of(replaceCalls("node.crossarc.PieceReader", "holdNanos", 1L));
+            case SKIP_SINGLE_PARTITION_PROBE ->
+                List.of(replaceCalls("node.crossarc.PartitionReader", "commitPauseNanos", 1L));
             case DELETE_BY_STALE_TOPOLOGY -> List.of(replaceCalls("node.lifecycle.DurableReplica", "epoch", 0L));
             case DESTROY_BEFORE_FLUSH -> List.of(runCallbackAtOnce("node.lifecycle.ReplicaLifecycle", "flushStore"));
             case FORGET_TERM_OF_EMPTY_REPLICA -> List.of(replaceCalls("raft.RaftLog", "observeTerm", 0));
@@ -84,7 +86,7 @@ enum PlantedBug implements Runnable {
             case TRUST_UNSYNCED_TERM ->
                 List.of(redirectCalls("node.lifecycle.DurableReplica", "appendRequired", "append"));
             case IGNORE_LOST_ENTRIES -> List.of(replaceCalls("raft.Election", "mayHaveLostCommit", 0));
-            case LOSE_SEALS_IN_SPLIT -> List.of(replaceCalls("node.replica.ReplicaSet", "loadSeals", 0));
+            case LOSE_SEALS_IN_SPLIT -> List.of(replaceCalls("node.replica.ReplicaRegistry", "loadSeals", 0));
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
                 List.of(replaceCalls("node.state.WriteResolver", "findLastAffecting", 0L));
             case READ_BEFORE_COMMITTED_WRITE ->
@@ -105,25 +107,25 @@ enum PlantedBug implements Runnable {
             case FORGET_RECOVERY_TERM, FORGET_TERM_OF_EMPTY_REPLICA ->
                 "has lost the term|was committed with term|round|no result from arc 1|no progress";
             case SKIP_READ_PROBE,
-                    IGNORE_WITNESS_TERM,
-                    IGNORE_WITNESS_LOG,
+                    IGNORE_CONFIRMING_VOTER_TERM,
+                    IGNORE_CONFIRMING_VOTER_LOG,
                     IGNORE_PROBED_TERM,
-                    IGNORE_PROBED_TOKEN,
+                    IGNORE_PROBED_INCARNATION_ID,
                     KEEP_DOCUMENTS_AFTER_MOVE,
                     READ_THROUGH_TRANSACTION_LOCK,
                     READ_BEFORE_COMMITTED_WRITE,
                     IGNORE_UNWRITTEN_CHANGES,
-                    SKIP_SINGLE_PIECE_PROBE,
+                    SKIP_SINGLE_PARTITION_PROBE,
                     SKIP_CROSS_ARC_VALIDATION -> "\"old\"";
             case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
             case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
             case RESUME_AROUND_PEER -> "P5";
             case DELETE_BY_STALE_TOPOLOGY -> "the deleted replicas|has lost the acknowledged entry";
-            case DESTROY_BEFORE_FLUSH -> "the error of the piece|has lost the acknowledged entry";
+            case DESTROY_BEFORE_FLUSH -> "the error of the child arc|has lost the acknowledged entry";
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT, LOSE_SEALS_IN_SPLIT -> "the last order";
             case RESOLVE_BEFORE_UNAPPLIED_WRITE -> "expected: NOT_FOUND";
             case APPLY_RETRY_TWICE -> "the version of the retry";
-            case IGNORE_EVICTION_FLOOR -> "expected: OUTCOME_UNKNOWN";
+            case IGNORE_LOW_WATERMARK -> "expected: OUTCOME_UNKNOWN";
         };
     }
 
@@ -143,16 +145,17 @@ enum PlantedBug implements Runnable {
                         RegressionTest::diskCopyFromAnAbandonedRecoveryDoesNotOverwriteLaterWrites);
             case RECOVER_WITHOUT_CONTROLLER ->
                 runScript(new MigrationTest(), MigrationTest::removedReplicasThatReturnTogetherFormNoSecondCopy);
-            case SKIP_READ_PROBE, IGNORE_WITNESS_TERM ->
+            case SKIP_READ_PROBE, IGNORE_CONFIRMING_VOTER_TERM ->
                 runScript(new StaleReadTest(), StaleReadTest::leaderWhoseClockMissedThePauseServesNothingStale);
             case IGNORE_PROBED_TERM ->
                 runScript(
                         new TentativeReadTest(),
-                        TentativeReadTest::resultOfADeposedLeaderIsRejectedByTheTermOfTheWitness);
-            case IGNORE_PROBED_TOKEN ->
-                runScript(new TentativeReadTest(), TentativeReadTest::witnessWithoutAReplicaConfirmsNothing);
-            case IGNORE_WITNESS_LOG ->
-                runScript(new StaleReadTest(), StaleReadTest::laggingFollowerWaitsForTheWriteThatItsWitnessHolds);
+                        TentativeReadTest::resultOfADeposedLeaderIsRejectedByTheTermOfTheConfirmingVoter);
+            case IGNORE_PROBED_INCARNATION_ID ->
+                runScript(new TentativeReadTest(), TentativeReadTest::confirmingVoterWithoutAReplicaConfirmsNothing);
+            case IGNORE_CONFIRMING_VOTER_LOG ->
+                runScript(
+                        new StaleReadTest(), StaleReadTest::laggingFollowerWaitsForTheWriteThatItsConfirmingVoterHolds);
             case SKIP_EPOCH_CHECK_AT_APPLY ->
                 runScript(new SplitTest(), SplitTest::writeLoggedBehindASplitIsAppliedByTheChildArc);
             case SKIP_FENCE_CHECK_AT_APPLY ->
@@ -163,22 +166,24 @@ enum PlantedBug implements Runnable {
                 runScript(
                         new RetryTest(),
                         test -> test.retryAfterAFailoverGetsTheOriginalAnswerAndHasNoEffect(Scenario.ArcChange.NONE));
-            case IGNORE_EVICTION_FLOOR ->
+            case IGNORE_LOW_WATERMARK ->
                 runScript(new RetryTest(), RetryTest::retryWhoseResultWasEvictedHasAnUnknownOutcomeAndNoEffect);
             case KEEP_DOCUMENTS_AFTER_MOVE ->
                 runScript(new MigrationTest(), MigrationTest::documentDeletedElsewhereStaysDeletedWhenItsArcMovesBack);
             case READ_THROUGH_TRANSACTION_LOCK ->
-                runScript(new SplitTest(), SplitTest::batchAcrossPiecesIsNeverHalfVisible);
+                runScript(new SplitTest(), SplitTest::batchAcrossPartitionsIsNeverHalfVisible);
             case SKIP_CROSS_ARC_VALIDATION ->
-                runScript(new SplitTest(), SplitTest::readAcrossPiecesNeverShowsALaterWriteWithoutAnEarlierOne);
+                runScript(new SplitTest(), SplitTest::readAcrossPartitionsNeverShowsALaterWriteWithoutAnEarlierOne);
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT ->
-                runScript(new SealTest(), test -> test.putIntoASealedPieceIsVisibleToTheNextRead(SealTest.Change.MOVE));
+                runScript(
+                        new SealTest(),
+                        test -> test.putIntoASealedPartitionIsVisibleToTheNextRead(SealTest.Change.MOVE));
             case LOSE_SEALS_IN_SPLIT ->
-                runScript(new SealTest(), SealTest::coordinatorThatMissedTheSplitOfASealedPieceSeesALaterPut);
+                runScript(new SealTest(), SealTest::coordinatorThatMissedTheSplitOfASealedPartitionSeesALaterPut);
             case DELETE_BY_STALE_TOPOLOGY ->
                 runScript(new RegressionTest(), RegressionTest::delayedEpochDoesNotDeleteAReplicaThatHasMovedBack);
             case DESTROY_BEFORE_FLUSH ->
-                runScript(new RegressionTest(), RegressionTest::piecesSurviveTheUnflushedDestructionOfTheirParent);
+                runScript(new RegressionTest(), RegressionTest::childArcsSurviveTheUnflushedDestructionOfTheirParent);
             case FORGET_TERM_OF_EMPTY_REPLICA ->
                 runScript(
                         new EmptyReplicaTermTest(), EmptyReplicaTermTest::emptyReplicaKeepsItsStoredTermAcrossARestart);
@@ -191,8 +196,8 @@ enum PlantedBug implements Runnable {
                         new ProcessRestartTest(), ProcessRestartTest::processThatLostTheTermOfItsVoteIsANewIncarnation);
             case IGNORE_LOST_ENTRIES ->
                 runScript(new LogLossTest(), test -> test.lossOnAMajorityStopsOnlyItsArcUntilItIsAccepted(false));
-            case SKIP_SINGLE_PIECE_PROBE ->
-                runScript(new SplitTest(), SplitTest::cursorPageFromOnePieceIsNotServedByItsDeposedLeader);
+            case SKIP_SINGLE_PARTITION_PROBE ->
+                runScript(new SplitTest(), SplitTest::cursorPageFromOnePartitionIsNotServedByItsDeposedLeader);
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
                 runScript(
                         new UnappliedWriteTest(),

@@ -77,6 +77,6 @@ class ProcessRestartTest extends Scenario {
     }
 
     private long getIncarnationId(String nodeId, long arcId) {
-        return inspector.findReplica(nodeId, arcId).getRaft().getSelf().token();
+        return inspector.findReplica(nodeId, arcId).getRaft().getSelf().incarnationId();
     }
 }

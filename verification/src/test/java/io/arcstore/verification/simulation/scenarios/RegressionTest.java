@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Test;
 class RegressionTest extends Scenario {
     @Test
     void conflictingTopologyCommitsDoNotStopTheController() {
-        Reply<Long> first = operator.orderLeader(ARC_ID, "n2");
-        Reply<Long> second = operator.orderLeader(ARC_ID, "n3");
+        Reply<Long> first = operator.requestLeader(ARC_ID, "n2");
+        Reply<Long> second = operator.requestLeader(ARC_ID, "n3");
 
         assertThat(second.awaitValue()).isGreaterThan(first.awaitValue());
     }
@@ -81,7 +81,7 @@ class RegressionTest extends Scenario {
                 entry -> entry.membership() != null || !envelope.receiverId().equals("n4")));
         client.put(PROFILE, NEW_VALUE);
         cluster.runFor(50 * MILLISECOND);
-        operator.orderMove(ARC_ID, List.of("n1", "n2", "n4")).awaitValue();
+        operator.requestMove(ARC_ID, List.of("n1", "n2", "n4")).awaitValue();
         cluster.runFor(SECOND);
         appends.stopCapturing();
 
@@ -93,12 +93,12 @@ class RegressionTest extends Scenario {
     /** Each patch makes n2 read its slow store, so it is always behind its commit index. */
     @Test
     void logOfADeletedReplicaDoesNotPostponeCheckpointsUnderLoad() {
-        long pieceId = splitBefore(PROFILE);
+        long childArcId = splitBefore(PROFILE);
         moveArc(ARC_ID, OTHER_NODES);
         checker.awaitConvergence();
         Iterator<String> absentRoots = IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> "absent/" + index)
-                .filter(root -> inspector.getArc(root).id() == pieceId)
+                .filter(root -> inspector.getArc(root).id() == childArcId)
                 .iterator();
         IntConsumer patchSender = count -> {
             for (int index = 0; index < count; index++) {
@@ -142,7 +142,7 @@ class RegressionTest extends Scenario {
     }
 
     @Test
-    void voteOfAnEmptyReplicaDoesNotLoseThePiecesOfItsPredecessor() {
+    void voteOfAnEmptyReplicaDoesNotLoseTheChildArcsOfItsPredecessor() {
         splitBefore(PROFILE);
         client.put(PROFILE, NEW_VALUE).awaitValue();
         moveArc(ARC_ID, OTHER_NODES);
@@ -152,7 +152,7 @@ class RegressionTest extends Scenario {
 
         // The former owners get empty replicas, and store their votes in a recovery, but flush no snapshot.
         holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
-        operator.orderMove(ARC_ID, OWNERS).awaitValue();
+        operator.requestMove(ARC_ID, OWNERS).awaitValue();
         cluster.runFor(SECOND);
         restartNodes(OTHER_NODES);
         cluster.waitUntil("the arc has recovered", () -> inspector.findLeader(ARC_ID) != null);
@@ -164,12 +164,12 @@ class RegressionTest extends Scenario {
         assertThat(client.write(List.of(Mutation.patch(PROFILE, NEW_VALUE)))
                         .awaitCompletion()
                         .findErrorCode())
-                .as("the error of the piece")
+                .as("the error of the child arc")
                 .isNull();
     }
 
     @Test
-    void piecesSurviveTheUnflushedDestructionOfTheirParent() {
+    void childArcsSurviveTheUnflushedDestructionOfTheirParent() {
         OWNERS.forEach(nodeId -> getDisk(nodeId).setStoreHung(true));
         splitBefore(PROFILE);
         client.put(PROFILE, NEW_VALUE).awaitValue();
@@ -183,7 +183,7 @@ class RegressionTest extends Scenario {
         restartNodes(OWNERS);
 
         assertThat(awaitErrorCode(client.get(PROFILE)))
-                .as("the error of the piece")
+                .as("the error of the child arc")
                 .isNull();
     }
 
@@ -208,10 +208,10 @@ class RegressionTest extends Scenario {
     }
 
     @Test
-    void transactionCommitsWhileTheLeadersOfItsPiecesCannotReachEachOther() {
-        long pieceId = splitBefore(PROFILE);
-        operator.orderLeader(pieceId, "n2");
-        awaitLeader(pieceId, "n2");
+    void transactionCommitsWhileTheLeadersOfItsParticipantsCannotReachEachOther() {
+        long childArcId = splitBefore(PROFILE);
+        operator.requestLeader(childArcId, "n2");
+        awaitLeader(childArcId, "n2");
         partitionHosts(List.of("n1"), List.of("n2"));
 
         Reply<Long> write =

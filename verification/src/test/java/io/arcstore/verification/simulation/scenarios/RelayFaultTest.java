@@ -50,7 +50,7 @@ class RelayFaultTest extends Scenario {
     RelayFaultTest() {
         super(ClusterConfig.of(20, 20)
                 .withOptions(new NodeOptions(
-                        1 << 20, 2048, 1 << 16, 1 << 16, MAX_RECORDED_RESULTS, DEMOTION_NANOS, FAN_OUT)));
+                        1 << 20, 2048, 1 << 16, 1 << 16, MAX_DEDUPLICATION_ENTRIES, DEMOTION_NANOS, FAN_OUT)));
     }
 
     @ParameterizedTest

@@ -33,7 +33,7 @@ class RequestedSplitTest extends Scenario {
                 new RootSplitter(getLoop("n6"), (_, request, _, _) -> fail("unexpected " + request), proposals::add);
 
         boolean isComplete = new RequestedSplit(topology, ROOT, proposals::add)
-                .advanceToPieces(2, _ -> Optional.of(new ArcReport(staleStatus, 0)), splitter);
+                .advanceToPartitions(2, _ -> Optional.of(new ArcReport(staleStatus, 0)), splitter);
 
         Interval root = Interval.ofRootHash(PositionCodec.encode(
                 Coordinate.parse(ROOT), topology.getSettings().rootDepths()));

@@ -18,21 +18,21 @@ class ResultBudgetTest extends Scenario {
                         2048,
                         1 << 16,
                         1 << 16,
-                        MAX_RECORDED_RESULTS,
+                        MAX_DEDUPLICATION_ENTRIES,
                         DEMOTION_NANOS,
                         MemberTree.DEFAULT_FAN_OUT)));
     }
 
     @Test
     void resultsOfAllArcsAreTrimmedToTheBudgetOfTheNodeBeforeTheyExpire() {
-        for (int index = 0; index < ARC_COUNT * MAX_RECORDED_RESULTS; index++) {
+        for (int index = 0; index < ARC_COUNT * MAX_DEDUPLICATION_ENTRIES; index++) {
             roots.add("shops/" + index);
             client.put(roots.getLast(), OLD_VALUE).awaitValue();
         }
         cluster.runFor(10 * SECOND);
 
         assertThat(OWNERS.stream().map(this::countResults))
-                .allMatch(count -> count > 0 && count <= 2 * MAX_RECORDED_RESULTS);
+                .allMatch(count -> count > 0 && count <= 2 * MAX_DEDUPLICATION_ENTRIES);
     }
 
     private int countResults(String nodeId) {

@@ -53,7 +53,7 @@ class RetryTest extends Scenario {
     @Test
     void retryWhoseResultWasEvictedHasAnUnknownOutcomeAndNoEffect() {
         UnansweredWrite write = commitWithoutAnswer();
-        for (int count = 0; count <= MAX_RECORDED_RESULTS; count++) {
+        for (int count = 0; count <= MAX_DEDUPLICATION_ENTRIES; count++) {
             client.delete(PROFILE).awaitValue();
         }
 
@@ -65,7 +65,7 @@ class RetryTest extends Scenario {
 
     @Test
     void idleArcFreesItsResultsOnEveryReplica() {
-        for (int count = 0; count < MAX_RECORDED_RESULTS; count++) {
+        for (int count = 0; count < MAX_DEDUPLICATION_ENTRIES; count++) {
             client.put(PROFILE, OLD_VALUE).awaitValue();
         }
         long arcId = cluster.getInspector().getArc(PROFILE).id();
@@ -76,7 +76,7 @@ class RetryTest extends Scenario {
                 .getRequestCount();
 
         cluster.runFor(240 * SECOND);
-        assertThat(OWNERS.stream().map(countResults)).containsOnly(MAX_RECORDED_RESULTS);
+        assertThat(OWNERS.stream().map(countResults)).containsOnly(MAX_DEDUPLICATION_ENTRIES);
         cluster.runFor(120 * SECOND);
         assertThat(OWNERS.stream().map(countResults)).containsOnly(0);
 

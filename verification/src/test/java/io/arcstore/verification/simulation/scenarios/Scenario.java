@@ -46,11 +46,11 @@ abstract class Scenario {
     static final String PROFILE = ROOT + "/profile";
     static final String OLD_VALUE = "{\"value\":\"old\"}";
     static final String NEW_VALUE = "{\"value\":\"new\"}";
-    static final int MAX_RECORDED_RESULTS = 64;
+    static final int MAX_DEDUPLICATION_ENTRIES = 64;
     static final long DEMOTION_NANOS = 10 * SECOND;
 
     private static final NodeOptions OPTIONS = new NodeOptions(
-            1 << 20, 2048, 1 << 16, 1 << 16, MAX_RECORDED_RESULTS, DEMOTION_NANOS, MemberTree.DEFAULT_FAN_OUT);
+            1 << 20, 2048, 1 << 16, 1 << 16, MAX_DEDUPLICATION_ENTRIES, DEMOTION_NANOS, MemberTree.DEFAULT_FAN_OUT);
 
     /** A change of the arc that a script makes at its critical moment. */
     enum ArcChange {
@@ -180,14 +180,14 @@ abstract class Scenario {
     /** Splits before {@code coordinate}, waits until the topology shows that, and returns the id of the new arc. */
     final long splitBefore(String coordinate) {
         long parentId = inspector.getArc(coordinate).id();
-        operator.orderRangeSplit(coordinate).awaitValue();
+        operator.requestRangeSplit(coordinate).awaitValue();
         cluster.waitUntil(
                 "the arc has split", () -> inspector.getArc(coordinate).id() != parentId);
         return inspector.getArc(coordinate).id();
     }
 
     final void moveArc(long arcId, List<String> targetOwners) {
-        long epoch = operator.orderMove(arcId, targetOwners).awaitValue();
+        long epoch = operator.requestMove(arcId, targetOwners).awaitValue();
         cluster.waitUntil(
                 "the arc has moved",
                 () -> cluster.getTopology().getPlacement(arcId).arc().moveEpoch() >= epoch);

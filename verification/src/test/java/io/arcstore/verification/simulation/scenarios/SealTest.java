@@ -4,8 +4,8 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
-import io.arcstore.protocol.PieceRequest;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The home arc holds order 1. The pieces on n4 to n6 held the later orders, which have been deleted. */
+/** The coordinator arc holds order 1. The partitions on n4 to n6 held the later orders, which have been deleted. */
 class SealTest extends Scenario {
     private static final String NEW_ORDER = ORDERS + "/35";
     private static final List<SubringQuery> LAST_ORDER = List.of(SubringQuery.ofDescendants(ORDERS, 1, 1, true));
@@ -29,29 +29,29 @@ class SealTest extends Scenario {
         MOVE,
         SPLIT,
         RESTART,
-        HOME_MOVE,
-        HOME_SPLIT,
-        HOME_DRAIN
+        COORDINATOR_MOVE,
+        COORDINATOR_SPLIT,
+        COORDINATOR_DRAIN
     }
 
     @Test
-    void readContactsNoPieceWhoseOrdersWereDeleted() {
-        createSealedPieces();
-        MessageHold pieceRequests = holdMessages(
-                envelope -> OTHER_NODES.contains(envelope.receiverId()) && hasCall(envelope, PieceRequest.class));
+    void readContactsNoPartitionWhoseOrdersWereDeleted() {
+        createSealedPartitions();
+        MessageHold partitionRequests = holdMessages(
+                envelope -> OTHER_NODES.contains(envelope.receiverId()) && hasCall(envelope, PartitionRequest.class));
 
         client.put(PROFILE, NEW_VALUE).awaitValue();
         client.put(BILLING, NEW_VALUE).awaitValue();
         client.delete(NEW_ORDER).awaitValue();
 
         assertLastOrder(OLD_VALUE);
-        assertThat(pieceRequests.getHeldMessages()).isEmpty();
+        assertThat(partitionRequests.getHeldMessages()).isEmpty();
     }
 
     @ParameterizedTest
     @EnumSource
-    void putIntoASealedPieceIsVisibleToTheNextRead(Change change) {
-        createSealedPieces();
+    void putIntoASealedPartitionIsVisibleToTheNextRead(Change change) {
+        createSealedPartitions();
         switch (change) {
             case NONE -> {}
             case MOVE -> moveArc(inspector.getArc(NEW_ORDER).id(), OWNERS);
@@ -65,24 +65,24 @@ class SealTest extends Scenario {
                 }
                 restartNodes(OTHER_NODES);
             }
-            case HOME_MOVE -> moveArc(ARC_ID, List.of("n1", "n4", "n5"));
-            case HOME_SPLIT -> splitBefore(ROOT);
-            case HOME_DRAIN -> operator.awaitDrain(List.of("n1"));
+            case COORDINATOR_MOVE -> moveArc(ARC_ID, List.of("n1", "n4", "n5"));
+            case COORDINATOR_SPLIT -> splitBefore(ROOT);
+            case COORDINATOR_DRAIN -> operator.awaitDrain(List.of("n1"));
         }
 
         client.put(NEW_ORDER, NEW_VALUE).awaitValue();
 
         assertLastOrder(NEW_VALUE);
         assertThat(isSealed()).isFalse();
-        if (change == Change.HOME_DRAIN) {
+        if (change == Change.COORDINATOR_DRAIN) {
             operator.awaitResume();
         }
     }
 
     @Test
-    void coordinatorThatMissedTheSplitOfASealedPieceSeesALaterPut() {
-        createSealedPieces();
-        cluster.waitUntil("the coordinator skips a sealed piece", () -> {
+    void coordinatorThatMissedTheSplitOfASealedPartitionSeesALaterPut() {
+        createSealedPartitions();
+        cluster.waitUntil("the coordinator skips a sealed partition", () -> {
             readAndWait();
             return getCounter("n1", "sealed_scans_skipped") > 0;
         });
@@ -95,9 +95,9 @@ class SealTest extends Scenario {
     }
 
     @Test
-    void batchAcrossASealedPieceIsVisibleOnceItIsDecided() {
-        createSealedPieces();
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PieceRequest.FinishPiece.class));
+    void batchAcrossASealedPartitionIsVisibleOnceItIsDecided() {
+        createSealedPartitions();
+        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
         client.write(List.of(Mutation.put(BILLING, NEW_VALUE), Mutation.put(NEW_ORDER, NEW_VALUE)));
         awaitHeldMessage(finishes);
 
@@ -110,8 +110,8 @@ class SealTest extends Scenario {
 
     @Test
     void delayedSealRequestDoesNotHideALaterPut() {
-        createEmptiedPieces();
-        MessageHold sealRequests = holdMessages(envelope -> hasCall(envelope, PieceRequest.SealPiece.class));
+        createEmptiedPartitions();
+        MessageHold sealRequests = holdMessages(envelope -> hasCall(envelope, PartitionRequest.SealPartition.class));
         while (sealRequests.getHeldMessages().isEmpty()) {
             readAndWait();
         }
@@ -126,7 +126,7 @@ class SealTest extends Scenario {
     @ParameterizedTest
     @ValueSource(strings = {"n1", "n4", "n1,n2,n3", "n4,n5,n6"})
     void sealingAndUnsealingSurviveACrashAfterEachOfTheirMessages(String nodeIds) {
-        createEmptiedPieces();
+        createEmptiedPartitions();
         client.setTimeout(30 * SECOND);
         restartAtCountedMessage(List.of(nodeIds.split(",")));
         for (int step = 1; messagesUntilCrash <= 0; step++) {
@@ -141,7 +141,7 @@ class SealTest extends Scenario {
         }
     }
 
-    private void createEmptiedPieces() {
+    private void createEmptiedPartitions() {
         client.put(ORDERS + "/1", OLD_VALUE).awaitValue();
         client.put(PROFILE, OLD_VALUE).awaitValue();
         for (int orderId : List.of(30, 20)) {
@@ -152,8 +152,8 @@ class SealTest extends Scenario {
         }
     }
 
-    private void createSealedPieces() {
-        createEmptiedPieces();
+    private void createSealedPartitions() {
+        createEmptiedPartitions();
         readUntilSealed();
     }
 

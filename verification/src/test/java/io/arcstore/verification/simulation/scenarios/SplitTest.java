@@ -4,7 +4,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
@@ -78,7 +78,7 @@ class SplitTest extends Scenario {
     @Test
     void writeLoggedBehindASplitIsAppliedByTheChildArc() {
         MessageHold entries = holdEntries();
-        operator.orderRangeSplit(PROFILE);
+        operator.requestRangeSplit(PROFILE);
         awaitHeldMessage(entries);
         Reply<Long> write = client.put(PROFILE, OLD_VALUE);
         cluster.runFor(10 * MILLISECOND);
@@ -92,10 +92,10 @@ class SplitTest extends Scenario {
     }
 
     @Test
-    void batchAcrossPiecesIsNeverHalfVisible() {
+    void batchAcrossPartitionsIsNeverHalfVisible() {
         putBothDocuments(OLD_VALUE).awaitValue();
         moveArc(splitBefore(PROFILE), OTHER_NODES);
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PieceRequest.FinishPiece.class));
+        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
         putBothDocuments(NEW_VALUE);
         awaitHeldMessage(finishes);
 
@@ -108,7 +108,7 @@ class SplitTest extends Scenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void batchAcrossPiecesIsAtomicWithACrashAfterEachOfItsMessages(boolean crashesCoordinator) {
+    void batchAcrossPartitionsIsAtomicWithACrashAfterEachOfItsMessages(boolean crashesCoordinator) {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         restartAtCountedMessage(crashesCoordinator ? OWNERS : OTHER_NODES);
         putBothDocuments(OLD_VALUE).awaitValue();
@@ -123,11 +123,11 @@ class SplitTest extends Scenario {
     }
 
     @Test
-    void readAcrossPiecesNeverShowsALaterWriteWithoutAnEarlierOne() {
+    void readAcrossPartitionsNeverShowsALaterWriteWithoutAnEarlierOne() {
         putBothDocuments(OLD_VALUE).awaitValue();
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         MessageHold profileReads = holdMessages(envelope ->
-                OTHER_NODES.contains(envelope.receiverId()) && hasCall(envelope, PieceRequest.ReadPiece.class));
+                OTHER_NODES.contains(envelope.receiverId()) && hasCall(envelope, PartitionRequest.ReadPartition.class));
         Reply<Page> read = client.read(BOTH_DOCUMENTS);
         awaitHeldMessage(profileReads);
 
@@ -138,22 +138,22 @@ class SplitTest extends Scenario {
         assertThat(awaitValues(read)).containsExactly(NEW_VALUE, NEW_VALUE);
     }
 
-    /** The first piece fills the page, so the coordinator sends no validation. */
+    /** The first partition fills the page, so the coordinator sends no validation. */
     @Test
-    void cursorPageFromOnePieceIsNotServedByItsDeposedLeader() {
+    void cursorPageFromOnePartitionIsNotServedByItsDeposedLeader() {
         int limit = 50;
         SubringQuery query = SubringQuery.ofDescendants(ORDERS, 1, limit, true);
         for (int orderId = 100; orderId <= 101 + limit; orderId++) {
             client.put(ORDERS + "/" + orderId, OLD_VALUE).awaitValue();
         }
-        long pieceId = splitBefore(ORDERS + "/100");
-        moveArc(pieceId, OTHER_NODES);
+        long partitionId = splitBefore(ORDERS + "/100");
+        moveArc(partitionId, OTHER_NODES);
         awaitPreferredLeaders();
         var firstPage =
                 client.read(List.of(query.withLimit(1))).awaitValue().subrings().getFirst();
         client.readNextPage(query, firstPage).awaitValue();
 
-        String leaderId = cluster.getTopology().getPlacement(pieceId).preferredLeader();
+        String leaderId = cluster.getTopology().getPlacement(partitionId).preferredLeader();
         List<String> followerIds =
                 OTHER_NODES.stream().filter(nodeId -> !nodeId.equals(leaderId)).toList();
         enableUntilHealed(getLoop(leaderId)::setClockFrozen);

@@ -57,7 +57,7 @@ class StaleReadTest extends Scenario {
     }
 
     @Test
-    void laggingFollowerWaitsForTheWriteThatItsWitnessHolds() {
+    void laggingFollowerWaitsForTheWriteThatItsConfirmingVoterHolds() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         checker.awaitConvergence();
         holdMessagesTo("n3", RaftMessage.Append.class);

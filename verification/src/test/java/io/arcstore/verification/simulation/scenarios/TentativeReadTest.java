@@ -11,7 +11,7 @@ import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.NetworkConditions;
 import org.junit.jupiter.api.Test;
 
-/** Reads whose witness the client probes, which it does on a slow network. */
+/** Reads whose confirming voter the client probes, which it does on a slow network. */
 class TentativeReadTest extends Scenario {
     private static final int WARM_UP_READS = 200;
 
@@ -27,7 +27,7 @@ class TentativeReadTest extends Scenario {
     }
 
     @Test
-    void silentWitnessIsReplacedByAnOrdinaryRead() {
+    void silentConfirmingVoterIsReplacedByAnOrdinaryRead() {
         enableTentativeReads();
         MessageHold probes = holdMessages(envelope -> envelope.carries(Request.Probe.class));
 
@@ -40,12 +40,12 @@ class TentativeReadTest extends Scenario {
     }
 
     @Test
-    void resultOfADeposedLeaderIsRejectedByTheTermOfTheWitness() {
+    void resultOfADeposedLeaderIsRejectedByTheTermOfTheConfirmingVoter() {
         readFromDeposedLeader(ArcChange.NONE);
     }
 
     @Test
-    void witnessWithoutAReplicaConfirmsNothing() {
+    void confirmingVoterWithoutAReplicaConfirmsNothing() {
         readFromDeposedLeader(ArcChange.MOVE);
     }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
@@ -49,12 +49,12 @@ class WriteBudgetTest extends Scenario {
     }
 
     @Test
-    void preparedPieceKeepsItsPatchInsteadOfTheResultAlsoAcrossARestart() {
-        long pieceId = createPieceWithLargeDocument();
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PieceRequest.FinishPiece.class));
-        patchAcrossPieces(NEW_VALUE).awaitValue();
+    void preparedPartitionKeepsItsPatchInsteadOfTheResultAlsoAcrossARestart() {
+        long partitionId = createPartitionWithLargeDocument();
+        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        patchAcrossPartitions(NEW_VALUE).awaitValue();
         awaitHeldMessage(finishes);
-        assertThat(getMachine(getReplica(pieceId)).getTransactions().countBytes())
+        assertThat(getMachine(getReplica(partitionId)).getTransactions().countBytes())
                 .isBetween(1L, 1024L);
 
         restartNodes(OWNERS, finishes::release);
@@ -63,37 +63,37 @@ class WriteBudgetTest extends Scenario {
     }
 
     @Test
-    void transactionWaitsForAPieceThatIsEvaluatingAndPreparesItOnce() {
-        long pieceId = createPieceWithLargeDocument();
-        long lastIndex = getReplica(pieceId).getRaft().getLog().getLastIndex();
+    void transactionWaitsForAPartitionThatIsEvaluatingAndPreparesItOnce() {
+        long partitionId = createPartitionWithLargeDocument();
+        long lastIndex = getReplica(partitionId).getRaft().getLog().getLastIndex();
         enableUntilHealed(getDisk("n2")::setStoreHung);
 
-        // The large entry of the home arc holds the budget of n2 until its store writes again.
-        Reply<Long> write = patchAcrossPieces(LARGE_PREFIX + "}");
+        // The large entry of the coordinator arc holds the budget of n2 until its store writes again.
+        Reply<Long> write = patchAcrossPartitions(LARGE_PREFIX + "}");
         cluster.runFor(3 * SECOND + 500 * MILLISECOND);
 
-        assertThat(getReplica(pieceId).isApplyingLargeEntry()).isTrue();
-        assertThat(getReplica(pieceId).getRaft().getLog().getLastIndex()).isEqualTo(lastIndex + 1);
+        assertThat(getReplica(partitionId).isApplyingLargeEntry()).isTrue();
+        assertThat(getReplica(partitionId).getRaft().getLog().getLastIndex()).isEqualTo(lastIndex + 1);
         healCluster();
         assertThat(awaitErrorCode(write)).isNull();
     }
 
-    /** Returns the id of the piece, which n2 leads. n1 leads the home arc. */
-    private long createPieceWithLargeDocument() {
+    /** Returns the id of the partition, which n2 leads. n1 leads the coordinator arc. */
+    private long createPartitionWithLargeDocument() {
         client.setTimeout(30 * SECOND);
         client.put(PROFILE, LARGE_PREFIX + "}").awaitValue();
-        long pieceId = splitBefore(PROFILE);
+        long partitionId = splitBefore(PROFILE);
         moveLeadership(inspector.getArc(ROOT).id(), "n1");
-        moveLeadership(pieceId, "n2");
-        return pieceId;
+        moveLeadership(partitionId, "n2");
+        return partitionId;
     }
 
     private void moveLeadership(long arcId, String nodeId) {
-        operator.orderLeader(arcId, nodeId).awaitValue();
+        operator.requestLeader(arcId, nodeId).awaitValue();
         awaitLeader(arcId, nodeId);
     }
 
-    private Reply<Long> patchAcrossPieces(String homeDocument) {
+    private Reply<Long> patchAcrossPartitions(String homeDocument) {
         return client.write(
                 List.of(Mutation.put(BILLING, homeDocument), Mutation.patch(PROFILE, "{\"patched\":true}")));
     }

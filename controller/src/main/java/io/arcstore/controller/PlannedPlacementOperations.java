@@ -7,17 +7,17 @@ import io.arcstore.model.planner.Plan;
 import java.util.Iterator;
 
 /**
- * Writes one plan into as many epochs as it needs. An order whose arc has changed since the plan was made is dropped,
- * as is one whose epoch does not commit: the next plan starts from what was ordered, and makes up for it.
+ * Writes one plan into as many epochs as it needs. A placement operation whose arc has changed since the plan was made is dropped,
+ * as is one whose epoch does not commit: the next plan starts from what was requested, and makes up for it.
  */
-final class PlanOrders {
+final class PlannedPlacementOperations {
     private final Topology planned;
     private final ReportTable reports;
     private final Iterator<Plan.OwnerChange> moves;
     private final Iterator<Plan.LeaderChange> leaderChanges;
     private final Iterator<Plan.SplitRequest> splits;
 
-    PlanOrders(Topology planned, Plan plan, ReportTable reports) {
+    PlannedPlacementOperations(Topology planned, Plan plan, ReportTable reports) {
         this.planned = planned;
         this.reports = reports;
         moves = plan.moves().iterator();
@@ -25,19 +25,19 @@ final class PlanOrders {
         splits = plan.splits().iterator();
     }
 
-    /** Adds orders until {@code draft} is full, and returns whether none is left. */
+    /** Adds placement operations until {@code draft} is full, and returns whether none is left. */
     boolean addTo(TopologyDraft draft) {
         if (draft.getBase().getCluster().updatedEpoch() != planned.getCluster().updatedEpoch()) {
             return true;
         }
         while (!draft.isFull()) {
             if (moves.hasNext()) {
-                orderMove(draft, moves.next());
+                requestMove(draft, moves.next());
             } else if (leaderChanges.hasNext()) {
                 Plan.LeaderChange change = leaderChanges.next();
                 draft.preferLeader(change.arcId(), change.nodeId());
             } else if (splits.hasNext()) {
-                orderSplit(draft, splits.next());
+                requestSplit(draft, splits.next());
             } else {
                 return true;
             }
@@ -45,22 +45,22 @@ final class PlanOrders {
         return false;
     }
 
-    private void orderMove(TopologyDraft draft, Plan.OwnerChange move) {
-        if (canOrder(draft.getRow(move.arcId()))) {
-            draft.orderMove(move.arcId(), move.targetOwners());
+    private void requestMove(TopologyDraft draft, Plan.OwnerChange move) {
+        if (acceptsOperation(draft.getRow(move.arcId()))) {
+            draft.requestMove(move.arcId(), move.targetOwners());
         }
     }
 
-    private void orderSplit(TopologyDraft draft, Plan.SplitRequest split) {
+    private void requestSplit(TopologyDraft draft, Plan.SplitRequest split) {
         Placement row = draft.getRow(split.arcId());
-        if (row.move() == null && canOrder(row)) {
-            draft.orderSplit(
+        if (row.move() == null && acceptsOperation(row)) {
+            draft.requestSplit(
                     split.arcId(), (epoch, firstArcId) -> new Split.RangeSplit(epoch, firstArcId, split.boundaries()));
         }
     }
 
-    /** An arc without a leader gets no order, because its recovery would then wait for the new targets too. */
-    private boolean canOrder(Placement row) {
+    /** An arc without a leader gets no placement operation, because its recovery would then wait for the new targets too. */
+    private boolean acceptsOperation(Placement row) {
         Placement plannedRow = planned.getPlacement(row.arc().id());
         return row.split() == null
                 && row.arc().splitEpoch() == plannedRow.arc().splitEpoch()

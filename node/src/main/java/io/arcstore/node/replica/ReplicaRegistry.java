@@ -23,7 +23,7 @@ import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftMessage;
-import io.arcstore.raft.Replica;
+import io.arcstore.raft.RaftNode;
 import io.arcstore.raft.Voter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -43,8 +43,8 @@ import org.slf4j.LoggerFactory;
  * <p>A replica with a state comes only from the creation of the cluster, a split or a snapshot. An empty one is created
  * when a peer addresses an arc that the topology places here, and any replica is deleted when the topology no longer does.
  */
-public final class ReplicaSet {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
+public final class ReplicaRegistry {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRegistry.class);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long LOST_NODES_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -60,7 +60,7 @@ public final class ReplicaSet {
     private boolean isLogLossAccepted;
     private long lostNodesDeadlineNanos;
 
-    public ReplicaSet(NodeContext context, ReplicaEnvironment environment) {
+    public ReplicaRegistry(NodeContext context, ReplicaEnvironment environment) {
         this.context = context;
         this.environment = environment;
         this.writeBudgets = new WriteBudgets(context, replicas.values());
@@ -268,14 +268,14 @@ public final class ReplicaSet {
     }
 
     /** Starts the arcs of a split. */
-    void addPieces(ArcReplica parent, ArcStateMachine parentMachine, List<ArcState> pieces, Voter leader) {
+    void addChildArcs(ArcReplica parent, ArcStateMachine parentMachine, List<ArcState> childArcs, Voter leader) {
 
         Usage parentUsage = context.store().getUsage(parent.getArcId());
         Usage estimate = new Usage(
-                parentUsage.documentCount() / (pieces.size() + 1), parentUsage.byteCount() / (pieces.size() + 1));
+                parentUsage.documentCount() / (childArcs.size() + 1), parentUsage.byteCount() / (childArcs.size() + 1));
         parentMachine.register(estimate);
-        for (ArcState piece : pieces) {
-            ArcReplica empty = replicas.get(piece.arc().id());
+        for (ArcState childArc : childArcs) {
+            ArcReplica empty = replicas.get(childArc.arc().id());
             if (empty != null) {
                 if (empty.findOccupiedArc() != null) {
                     throw new IllegalStateException("arc " + empty.getArcId() + " has documents before arc "
@@ -284,15 +284,15 @@ public final class ReplicaSet {
                 deleteReplica(empty);
             }
             Keyspace keyspace = new Keyspace(
-                    piece.arc().id(),
-                    piece.arc().extent().getLane(),
+                    childArc.arc().id(),
+                    childArc.arc().extent().getKeyPrefix(),
                     parentMachine.getKeyspace().cacheId());
-            ArcStateMachine machine = new ArcStateMachine(context, piece, keyspace);
+            ArcStateMachine machine = new ArcStateMachine(context, childArc, keyspace);
             machine.getResults().copyFrom(parentMachine.getResults());
-            machine.loadSeals(parentMachine.getSeals().restrictTo(piece.arc().extent()));
+            machine.loadSeals(parentMachine.getSeals().restrictTo(childArc.arc().extent()));
             machine.register(estimate);
-            SplitOrigin origin = new SplitOrigin(parent.getArcId(), getPosition(piece));
-            addReplica(lifecycle.openChild(piece.arc().id(), origin), machine)
+            SplitOrigin origin = new SplitOrigin(parent.getArcId(), getPosition(childArc));
+            addReplica(lifecycle.openChild(childArc.arc().id(), origin), machine)
                     .getRaft()
                     .assumeLeader(leader);
         }
@@ -303,7 +303,7 @@ public final class ReplicaSet {
         if (placement == null
                 || !placement.getInvolvedNodes().contains(context.nodeId())
                 || isOccupiedBelowRevision(placement.arc(), placement.arc().revision())) {
-            // An older arc here may still split into this one. A newer one is a piece that the topology lacks.
+            // An older arc here may still split into this one. A newer one is a child arc that the topology lacks.
             return null;
         }
         DurableReplica durable = lifecycle.openEmpty(arcId);
@@ -370,7 +370,7 @@ public final class ReplicaSet {
 
         @Override
         public long createIncarnationId() {
-            return Replica.createToken(context.random());
+            return RaftNode.createIncarnationId(context.random());
         }
 
         @Override

@@ -2,11 +2,11 @@ package io.arcstore.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.raft.Ballot.Outcome;
+import io.arcstore.raft.VoteTracker.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class BallotTest {
+class VoteTrackerTest {
     private static final Voter A = new Voter("a", 1);
     private static final Voter B = new Voter("b", 2);
     private static final Voter C = new Voter("c", 3);
@@ -14,12 +14,12 @@ class BallotTest {
     private static final Voter RESTARTED_A = new Voter("a", 11);
     private static final Voter RESTARTED_B = new Voter("b", 12);
     private static final Voter RESTARTED_C = new Voter("c", 13);
-    private static final Voter VACANT_C = new Voter("c", Voter.VACANT);
+    private static final Voter DEMOTED_C = new Voter("c", Voter.DEMOTED);
     private static final Membership FULL = new Membership(1, List.of(A, B, C), List.of());
-    private static final Membership DEMOTED = new Membership(1, List.of(A, B, VACANT_C), List.of());
+    private static final Membership DEMOTED = new Membership(1, List.of(A, B, DEMOTED_C), List.of());
 
     @Test
-    void majorityOfSeatedInstancesIsAQuorum() {
+    void majorityOfAdmittedInstancesIsAQuorum() {
         assertThat(getOutcome(FULL, A, B)).isEqualTo(Outcome.QUORUM);
         assertThat(getOutcome(FULL, A)).isEqualTo(Outcome.INSUFFICIENT);
     }
@@ -38,17 +38,18 @@ class BallotTest {
 
     @Test
     void restartedVotersNeedEveryInvolvedNode() {
-        Ballot ballot = createBallot(RESTARTED_A, RESTARTED_B, RESTARTED_C);
-        assertThat(ballot.getOutcome(FULL, List.of("a", "b", "c"), List.of())).isEqualTo(Outcome.ALL_NODES);
-        assertThat(ballot.getOutcome(FULL, List.of("a", "b", "c", "d"), List.of()))
+        VoteTracker voteTracker = createVoteTracker(RESTARTED_A, RESTARTED_B, RESTARTED_C);
+        assertThat(voteTracker.getOutcome(FULL, List.of("a", "b", "c"), List.of()))
+                .isEqualTo(Outcome.ALL_NODES);
+        assertThat(voteTracker.getOutcome(FULL, List.of("a", "b", "c", "d"), List.of()))
                 .isEqualTo(Outcome.INSUFFICIENT);
     }
 
     @Test
     void lostNodesAreNotAwaitedButAMajorityMustRemain() {
-        assertThat(createBallot(RESTARTED_A, RESTARTED_B).getOutcome(FULL, FULL.getNodeIds(), List.of("c")))
+        assertThat(createVoteTracker(RESTARTED_A, RESTARTED_B).getOutcome(FULL, FULL.getNodeIds(), List.of("c")))
                 .isEqualTo(Outcome.ALL_NODES);
-        assertThat(createBallot(RESTARTED_A).getOutcome(FULL, FULL.getNodeIds(), List.of("b", "c")))
+        assertThat(createVoteTracker(RESTARTED_A).getOutcome(FULL, FULL.getNodeIds(), List.of("b", "c")))
                 .isEqualTo(Outcome.INSUFFICIENT);
     }
 
@@ -61,21 +62,24 @@ class BallotTest {
     }
 
     @Test
-    void vacantSeatIsFilledOnlyOnRequest() {
-        Ballot ballot = createBallot(A, RESTARTED_B, RESTARTED_C);
-        assertThat(ballot.replaceTokens(DEMOTED, false).voters()).containsExactly(A, RESTARTED_B, VACANT_C);
-        assertThat(ballot.replaceTokens(DEMOTED, true).voters()).containsExactly(A, RESTARTED_B, RESTARTED_C);
+    void demotedVoterIsPromotedOnlyOnRequest() {
+        VoteTracker voteTracker = createVoteTracker(A, RESTARTED_B, RESTARTED_C);
+        assertThat(voteTracker.replaceIncarnationIds(DEMOTED, false).voters())
+                .containsExactly(A, RESTARTED_B, DEMOTED_C);
+        assertThat(voteTracker.replaceIncarnationIds(DEMOTED, true).voters())
+                .containsExactly(A, RESTARTED_B, RESTARTED_C);
     }
 
     private static Outcome getOutcome(Membership membership, Voter... votes) {
-        return createBallot(votes).getOutcome(membership, membership.getNodeIds(), List.of());
+        return createVoteTracker(votes).getOutcome(membership, membership.getNodeIds(), List.of());
     }
 
-    private static Ballot createBallot(Voter... votes) {
-        Ballot ballot = new Ballot();
+    private static VoteTracker createVoteTracker(Voter... votes) {
+        VoteTracker voteTracker = new VoteTracker();
         for (Voter vote : votes) {
-            ballot.addVote(vote.nodeId(), new RaftMessage.VoteReply(1, 1, vote.token(), true, false, false));
+            voteTracker.addVote(
+                    vote.nodeId(), new RaftMessage.VoteReply(1, 1, vote.incarnationId(), true, false, false));
         }
-        return ballot;
+        return voteTracker;
     }
 }

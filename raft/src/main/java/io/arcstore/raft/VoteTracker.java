@@ -10,11 +10,11 @@ import java.util.Set;
 /**
  * The votes of one election round, and what they entitle the candidate to.
  *
- * <p>Every vote says that the log of the candidate is at least as up to date as that of the voter. A vote whose token
+ * <p>Every vote says that the log of the candidate is at least as up to date as that of the voter. A vote whose incarnation id
  * is in the membership comes from an instance that remembers all it has acknowledged. Any other vote comes from a
  * restarted node, whose disk may be an old copy.
  */
-final class Ballot {
+final class VoteTracker {
     enum Outcome {
         INSUFFICIENT,
         /** An ordinary Raft election. */
@@ -28,12 +28,12 @@ final class Ballot {
         ALL_NODES
     }
 
-    private final Map<String, Long> tokens = new LinkedHashMap<>();
+    private final Map<String, Long> incarnationIds = new LinkedHashMap<>();
     private final Set<String> nodesWithLostEntries = new LinkedHashSet<>();
     private final Set<String> nodesWithWholeLog = new LinkedHashSet<>();
 
     void addVote(String nodeId, RaftMessage.VoteReply vote) {
-        tokens.put(nodeId, vote.token());
+        incarnationIds.put(nodeId, vote.incarnationId());
         if (vote.hasLostEntries()) {
             nodesWithLostEntries.add(nodeId);
         } else if (!vote.isEmpty()) {
@@ -55,7 +55,7 @@ final class Ballot {
     }
 
     int getVoteCount() {
-        return tokens.size();
+        return incarnationIds.size();
     }
 
     Outcome getOutcome(Membership membership, List<String> requiredNodes, List<String> lostNodes) {
@@ -65,28 +65,30 @@ final class Ballot {
         if (membership.hasQuorum(this::hasNodeVoted) && membership.intersectsEveryQuorum(this::hasInstanceVoted)) {
             return Outcome.SURVIVORS;
         }
-        boolean isComplete =
-                requiredNodes.stream().allMatch(nodeId -> tokens.containsKey(nodeId) || lostNodes.contains(nodeId));
-        return isComplete && replaceTokens(membership, !lostNodes.isEmpty()).hasQuorum(this::hasInstanceVoted)
+        boolean isComplete = requiredNodes.stream()
+                .allMatch(nodeId -> incarnationIds.containsKey(nodeId) || lostNodes.contains(nodeId));
+        return isComplete
+                        && replaceIncarnationIds(membership, !lostNodes.isEmpty())
+                                .hasQuorum(this::hasInstanceVoted)
                 ? Outcome.ALL_NODES
                 : Outcome.INSUFFICIENT;
     }
 
     /**
-     * Gives the seats of the nodes that voted to their current instances. Vacant seats normally stay vacant: filling one
+     * Makes the current instances of the nodes that voted the voters. A demoted voter normally stays demoted: promoting one
      * would allow commits without the survivors on which a later {@link Outcome#SURVIVORS} election relies.
      */
-    Membership replaceTokens(Membership membership, boolean fillsVacantSeats) {
-        return membership.mapVoters(seat -> seat.isVacant() && !fillsVacantSeats
-                ? seat
-                : new Voter(seat.nodeId(), tokens.getOrDefault(seat.nodeId(), seat.token())));
+    Membership replaceIncarnationIds(Membership membership, boolean promotesDemotedVoters) {
+        return membership.mapVoters(voter -> voter.isDemoted() && !promotesDemotedVoters
+                ? voter
+                : new Voter(voter.nodeId(), incarnationIds.getOrDefault(voter.nodeId(), voter.incarnationId())));
     }
 
-    private boolean hasNodeVoted(Voter seat) {
-        return tokens.containsKey(seat.nodeId());
+    private boolean hasNodeVoted(Voter voter) {
+        return incarnationIds.containsKey(voter.nodeId());
     }
 
-    private boolean hasInstanceVoted(Voter seat) {
-        return tokens.getOrDefault(seat.nodeId(), Voter.VACANT) == seat.token();
+    private boolean hasInstanceVoted(Voter voter) {
+        return incarnationIds.getOrDefault(voter.nodeId(), Voter.DEMOTED) == voter.incarnationId();
     }
 }

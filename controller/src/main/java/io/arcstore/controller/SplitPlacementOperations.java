@@ -16,36 +16,38 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Feeds the reports to the {@link RootSplitter}, and orders the splits that it or an operator proposes. */
-final class SplitOrders {
+/** Feeds the reports to the {@link RootSplitter}, and requests the splits that it or an operator proposes. */
+final class SplitPlacementOperations {
     private final ControllerHost host;
     private final ReportTable reports;
     private final RootSplitter splitter;
     private final Map<Long, SplitProposal> proposals = new TreeMap<>();
     private boolean isSummarizing;
-    private long nextSurveyNanos;
+    private long nextStatisticsNanos;
 
-    SplitOrders(ControllerHost host, ReportTable reports) {
+    SplitPlacementOperations(ControllerHost host, ReportTable reports) {
         this.host = host;
         this.reports = reports;
         splitter = new RootSplitter(host.getScheduler(), host::call, this::addAutomaticProposal);
-        nextSurveyNanos = host.getScheduler().getNanos();
+        nextStatisticsNanos = host.getScheduler().getNanos();
     }
 
-    /** Orders the proposed splits, dropping those of arcs that have changed or are changing, and surveys when due. */
-    void addOrders(TopologyDraft draft) {
+    /** Requests the proposed splits, dropping those of arcs that have changed or are changing, and requests statistics when due. */
+    void addOperations(TopologyDraft draft) {
         proposals.forEach((arcId, proposal) -> {
             Placement row = draft.getRow(arcId);
             if (!draft.isFull()
                     && !row.isChanging()
                     && row.arc().splitEpoch() == proposal.arc().splitEpoch()
                     && reports.findCurrentReport(row) != null) {
-                draft.orderSplit(arcId, proposal.factory()::apply);
+                draft.requestSplit(arcId, proposal.factory()::apply);
             }
         });
         proposals.clear();
-        if (!isSummarizing && host.getScheduler().getNanos() - nextSurveyNanos >= 0 && reports.isEveryMemberKnown(0)) {
-            startSurvey(draft.getBase());
+        if (!isSummarizing
+                && host.getScheduler().getNanos() - nextStatisticsNanos >= 0
+                && reports.isEveryMemberKnown(0)) {
+            startStatistics(draft.getBase());
         }
     }
 
@@ -56,8 +58,8 @@ final class SplitOrders {
             boolean isComplete = switch (request.layout()) {
                 case ControllerRequest.Stripes stripes -> split.advanceToStripes(stripes.count());
                 case ControllerRequest.Boundaries boundaries -> split.advanceToBoundaries(boundaries.children());
-                case ControllerRequest.EqualPieces pieces ->
-                    split.advanceToPieces(pieces.count(), this::findReport, splitter);
+                case ControllerRequest.EqualPartitions partitions ->
+                    split.advanceToPartitions(partitions.count(), this::findReport, splitter);
             };
             return new ControllerResponse.SplitProgress(topology.getEpoch(), isComplete);
         } catch (ArcstoreException refusal) {
@@ -69,16 +71,17 @@ final class SplitOrders {
         return splitter.rankRoots();
     }
 
-    private void startSurvey(Topology topology) {
+    private void startStatistics(Topology topology) {
         isSummarizing = true;
         List<ReportTable.ArcEntry> entries = reports.copyArcEntries();
         host.compute(
                 () -> new LoadSummary(
-                        topology, entries.stream().map(SplitOrders::toReport).toList()),
+                        topology,
+                        entries.stream().map(SplitPlacementOperations::toReport).toList()),
                 summary -> {
                     isSummarizing = false;
-                    nextSurveyNanos = host.getScheduler().getNanos() + RootSplitter.INTERVAL_NANOS;
-                    splitter.surveyArcs(summary);
+                    nextStatisticsNanos = host.getScheduler().getNanos() + RootSplitter.INTERVAL_NANOS;
+                    splitter.sampleArcs(summary);
                 });
     }
 
@@ -96,7 +99,7 @@ final class SplitOrders {
         return Optional.of(host.getTopology().getPlacement(arcId))
                 .filter(row -> !row.isChanging())
                 .map(reports::findCurrentReport)
-                .map(SplitOrders::toReport);
+                .map(SplitPlacementOperations::toReport);
     }
 
     private static ArcReport toReport(ReportTable.ArcEntry entry) {

@@ -7,8 +7,8 @@ import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An answer to a {@link SurveyRequest}. */
-public sealed interface SurveyResponse extends Response {
+/** An answer to a {@link StatisticsRequest}. */
+public sealed interface StatisticsResponse extends Response {
     /**
      * A sample of the positions that an arc has recently written.
      *
@@ -16,11 +16,11 @@ public sealed interface SurveyResponse extends Response {
      * @param lastPosition the highest stored position of the arc below {@code collection}
      */
     @Tag(22621)
-    record WriteSurvey(
+    record WriteStatistics(
             Arc arc,
             List<Position> positions,
             @Nullable Position collection,
-            @Nullable Position lastPosition) implements SurveyResponse {}
+            @Nullable Position lastPosition) implements StatisticsResponse {}
 
     /**
      * The largest root of an arc, or null if the arc is empty.
@@ -29,6 +29,6 @@ public sealed interface SurveyResponse extends Response {
      * @param positions ascending positions of {@code root}, at about equal distances in size
      */
     @Tag(29333)
-    record SizeSurvey(Arc arc, Usage arcUsage, @Nullable Position root, Usage rootUsage, List<Position> positions)
-            implements SurveyResponse {}
+    record SizeStatistics(Arc arc, Usage arcUsage, @Nullable Position root, Usage rootUsage, List<Position> positions)
+            implements StatisticsResponse {}
 }

@@ -8,7 +8,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.Stripe;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.protocol.PieceRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.ArcReply;
@@ -23,21 +23,21 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Finds and calls the pieces of a root, with the routing, hedging and retries of a client. */
-final class PieceRouter {
+/** Finds and calls the partitions of a root, with the routing, hedging and retries of a client. */
+final class PartitionRouter {
     private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeContext context;
     private final Router router;
 
-    PieceRouter(NodeContext context) {
+    PartitionRouter(NodeContext context) {
         this.context = context;
         this.router = new Router(context.scheduler(), context.random(), this::sendRequest, List.of());
     }
 
     /** Returns disjoint arcs that cover the subtree of {@code root}, by start position, or null while some are unknown. */
     @Nullable
-    List<Arc> findPieces(Position root) {
+    List<Arc> findPartitions(Position root) {
         router.adoptTopology(context.topology().get());
         return router.findCoveringArcs(Interval.ofSubtree(root));
     }
@@ -46,21 +46,21 @@ final class PieceRouter {
     void learnSplit(ArcStateMachine machine) {
         router.adoptTopology(context.topology().get());
         router.learnDescriptor(machine.getArc());
-        machine.getState().lastSplitPieces().forEach(router::learnDescriptor);
+        machine.getState().lastSplitChildren().forEach(router::learnDescriptor);
     }
 
     /**
      * Sends all {@code requests} at once, and yields their responses in the same order. A request whose arc has been split
      * ends with STALE_EPOCH.
      */
-    void callPieces(Position root, List<PieceRequest> requests, Consumer<List<Response>> callback) {
+    void callPartitions(Position root, List<PartitionRequest> requests, Consumer<List<Response>> callback) {
         Map<Integer, Response> responses = new TreeMap<>();
         if (requests.isEmpty()) {
             context.scheduler().defer(() -> callback.accept(List.of()));
         }
         for (int index = 0; index < requests.size(); index++) {
             int requestIndex = index;
-            callPiece(root, requests.get(index), reply -> {
+            callPartition(root, requests.get(index), reply -> {
                 responses.put(requestIndex, reply.response());
                 if (responses.size() == requests.size()) {
                     callback.accept(List.copyOf(responses.values()));
@@ -70,7 +70,8 @@ final class PieceRouter {
     }
 
     /** Calls the leader of the arc that holds the position of {@code root}. */
-    void callHome(Position root, Function<Arc, PieceRequest> requestFactory, Consumer<ArcReply> callback) {
+    void callCoordinatorArc(
+            Position root, Function<Arc, PartitionRequest> requestFactory, Consumer<ArcReply> callback) {
         router.adoptTopology(context.topology().get());
         router.callArc(root, ArcTarget.LEADER, requestFactory::apply, CALL_TIMEOUT_NANOS, callback);
     }
@@ -82,7 +83,7 @@ final class PieceRouter {
         }
     }
 
-    private void callPiece(Position root, PieceRequest request, Consumer<ArcReply> callback) {
+    private void callPartition(Position root, PartitionRequest request, Consumer<ArcReply> callback) {
         Extent extent = request.extent();
         Stripe stripe = extent.stripe();
         router.callStripe(

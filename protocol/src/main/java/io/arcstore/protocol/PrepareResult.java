@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastVersion the highest version that the arcs have assigned
  */
-public record Vote(long lastVersion, @Nullable Failure failure) {
+public record PrepareResult(long lastVersion, @Nullable Failure failure) {
     /** Why the mutation at {@code mutationIndex}, counted over all writes, fails; or with -1, why all do. */
     public record Failure(int mutationIndex, ErrorCode code, String message) {}
 
     /** Returns the vote of both together. The failure of the earlier mutation wins, as it would in a single arc. */
-    public Vote combine(Vote other) {
+    public PrepareResult combine(PrepareResult other) {
         boolean keepsOwnFailure =
                 other.failure == null || (failure != null && failure.mutationIndex() <= other.failure.mutationIndex());
-        return new Vote(Math.max(lastVersion, other.lastVersion), keepsOwnFailure ? failure : other.failure);
+        return new PrepareResult(Math.max(lastVersion, other.lastVersion), keepsOwnFailure ? failure : other.failure);
     }
 }

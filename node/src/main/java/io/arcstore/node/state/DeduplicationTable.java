@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #getEvictedIndex}.
  *
  * <p>A write with an idempotency key is also recorded under that key, if it succeeds. Its retry can come from another
- * client and so has no floor index: only age evicts a key, and the leader bounds their number by refusing new ones.
+ * client and so has no low watermark: only age evicts a key, and the leader bounds their number by refusing new ones.
  */
-public final class RecordedResults {
+public final class DeduplicationTable {
     /** The stored form of the failure at index {@code i} is {@code -1 - i}, so this list is only ever appended to. */
     private static final List<ErrorCode> FAILURE_CODES = List.of(
             ErrorCode.CONDITION_FAILED,
@@ -41,7 +41,7 @@ public final class RecordedResults {
     private final ResultRing byRequestId;
     private final ResultRing byKey;
 
-    RecordedResults(int maxCount, long evictedIndex, long evictedKeyIndex) {
+    DeduplicationTable(int maxCount, long evictedIndex, long evictedKeyIndex) {
         this.maxCount = maxCount;
         this.byRequestId = new ResultRing(ResultRing.Kind.REQUEST_IDS, evictedIndex);
         this.byKey = new ResultRing(ResultRing.Kind.IDEMPOTENCY_KEYS, evictedKeyIndex);
@@ -111,8 +111,8 @@ public final class RecordedResults {
         byRequestId.evictResults(Long.MIN_VALUE, retainedCount, index);
     }
 
-    /** Fills the results of a new piece from those of the arc that was split. */
-    public void copyFrom(RecordedResults parent) {
+    /** Fills the results of a new child arc from those of the arc that was split. */
+    public void copyFrom(DeduplicationTable parent) {
         byRequestId.copyFrom(parent.byRequestId);
         byKey.copyFrom(parent.byKey);
     }

@@ -11,25 +11,25 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read in one round trip: the client probes the witness while the leader answers tentatively. See journal/one-round-trip-reads.md.
+ * A read in one round trip: the client probes the confirming voter while the leader answers tentatively. See journal/one-round-trip-reads.md.
  *
- * <p>Both answers were produced after the read began. If the witness is the voter instance that the leader named and its term
+ * <p>Both answers were produced after the read began. If the confirming voter is the voter instance that the leader named and its term
  * is not higher, no later leader was elected before the read began, so the result includes every write committed by then.
- * The order of the two answers does not matter. If the witness disagrees, fails or is late, an ordinary read follows.
+ * The order of the two answers does not matter. If the confirming voter disagrees, fails or is late, an ordinary read follows.
  */
-final class WitnessCall extends Call {
+final class ConfirmingVoterCall extends Call {
     private static final int SMOOTHING_SAMPLES = 8;
 
     /** Without hedge credit, the ordinary read starts after this many hedge delays. */
     private static final int DELAYS_UNTIL_OVERDUE = 2;
 
     private final RouterContext context;
-    private final Peer witness;
+    private final Peer confirmingVoter;
     private final Supplier<Arc> arcFinder;
     private final Function<Arc, Request.Read> readFactory;
     private final Consumer<ArcReply> callback;
     private final long probedArcId;
-    private final String witnessId;
+    private final String confirmingVoterId;
 
     private Response.@Nullable ProbeResult probeResult;
     private @Nullable ArcReply tentativeReply;
@@ -39,22 +39,22 @@ final class WitnessCall extends Call {
     private boolean isOrdinaryReadStarted;
     private boolean isComplete;
 
-    WitnessCall(
+    ConfirmingVoterCall(
             RouterContext context,
-            Peer witness,
+            Peer confirmingVoter,
             Supplier<Arc> arcFinder,
             Function<Arc, Request.Read> readFactory,
             long timeoutNanos,
             Consumer<ArcReply> callback) {
         super(context.dispatcher(), timeoutNanos);
         this.context = context;
-        this.witness = witness;
+        this.confirmingVoter = confirmingVoter;
         this.arcFinder = arcFinder;
         this.readFactory = readFactory;
         this.callback = callback;
         this.probedArcId = arcFinder.get().id();
-        this.witnessId = Objects.requireNonNull(witness.nodeId);
-        this.contactedNodes = List.of(witnessId);
+        this.confirmingVoterId = Objects.requireNonNull(confirmingVoter.nodeId);
+        this.contactedNodes = List.of(confirmingVoterId);
     }
 
     /** Starts both the probe and the read. */
@@ -67,7 +67,7 @@ final class WitnessCall extends Call {
     long advance(long nowNanos) {
         if (!isProbeSent) {
             isProbeSent = true;
-            dispatcher.send(this, witness, new Request.Probe(probedArcId), null, nowNanos);
+            dispatcher.send(this, confirmingVoter, new Request.Probe(probedArcId), null, nowNanos);
         }
         if (tentativeReply == null || isOrdinaryReadStarted) {
             // The arrival of the tentative result does not wake this call.
@@ -81,7 +81,7 @@ final class WitnessCall extends Call {
             return dueNanos;
         }
         hedgePolicy.recordHedge();
-        recordRoundTrip(witness, nowNanos - startNanos);
+        recordRoundTrip(confirmingVoter, nowNanos - startNanos);
         startOrdinaryRead();
         return deadlineNanos;
     }
@@ -91,7 +91,7 @@ final class WitnessCall extends Call {
         if (response instanceof Response.ProbeResult result) {
             probeResult = result;
         }
-        recordRoundTrip(witness, nowNanos - startNanos);
+        recordRoundTrip(confirmingVoter, nowNanos - startNanos);
         endProbe();
     }
 
@@ -120,7 +120,7 @@ final class WitnessCall extends Call {
         Request.Read read = readFactory.apply(arc);
         boolean isTentative = !isTentativeReadSent && arc.id() == probedArcId;
         isTentativeReadSent = true;
-        return isTentative ? new Request.TentativeRead(read, witnessId) : read;
+        return isTentative ? new Request.TentativeRead(read, confirmingVoterId) : read;
     }
 
     private void onArcReply(ArcReply reply) {
@@ -145,7 +145,7 @@ final class WitnessCall extends Call {
         }
         Response.TentativeResult tentative = (Response.TentativeResult) tentativeReply.response();
         if (probeResult != null
-                && probeResult.token() == tentative.witnessToken()
+                && probeResult.incarnationId() == tentative.confirmingVoterIncarnationId()
                 && probeResult.term() <= tentative.leaderTerm()) {
             if (isOrdinaryReadStarted) {
                 // The pending read may involve any owner.

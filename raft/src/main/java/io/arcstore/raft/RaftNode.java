@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * milliseconds until that returns false. An idle group therefore has no timer and sends no message: the host tracks
  * liveness per node pair and reports changes through {@link #onPeerChanged}.
  */
-public final class Replica {
+public final class RaftNode {
 
     final Voter self;
     final RaftLog log;
@@ -32,10 +32,10 @@ public final class Replica {
     private @Nullable String leaderId;
     private long term;
     private boolean hasState;
-    private Goal goal = Goal.NONE;
+    private TargetConfiguration targetConfiguration = TargetConfiguration.NONE;
 
     /** Creates a follower on a durable log. If the log has no membership, the replica waits for a snapshot. */
-    public Replica(Voter self, RaftLog log, RaftHost host) {
+    public RaftNode(Voter self, RaftLog log, RaftHost host) {
         this.self = self;
         this.log = log;
         this.host = host;
@@ -46,8 +46,8 @@ public final class Replica {
         this.follower = new Follower(this);
     }
 
-    /** Draws the token of a new instance. */
-    public static long createToken(RandomGenerator random) {
+    /** Draws the incarnation id of a new instance. */
+    public static long createIncarnationId(RandomGenerator random) {
         return random.nextLong(1, Long.MAX_VALUE);
     }
 
@@ -81,13 +81,13 @@ public final class Replica {
         return leader != null && !leader.isTransferring();
     }
 
-    /** Returns whether this instance holds a seat. A restarted replica does not, until the others have admitted it. */
+    /** Returns whether this instance is a voter. A restarted replica is not, until the others have admitted it. */
     public boolean isVoter() {
         Membership membership = log.getMembership();
         return hasState && membership != null && membership.hasVoter(self);
     }
 
-    /** On an established leader, returns the reachable nodes that hold a committed seat. Otherwise it is empty. */
+    /** On an established leader, returns the reachable nodes that are committed voters. Otherwise it is empty. */
     public List<String> getLiveVoters() {
         return leader == null ? List.of() : leader.getLiveVoters();
     }
@@ -145,7 +145,7 @@ public final class Replica {
             election.onVoteReply(senderId, reply);
         } else if (message.term() < term) {
             if (message instanceof Append append) {
-                host.send(senderId, new AppendRejected(term, self.token(), append.previousIndex(), 0));
+                host.send(senderId, new AppendRejected(term, self.incarnationId(), append.previousIndex(), 0));
             }
         } else if (message instanceof Append append) {
             acceptLeader(senderId);
@@ -199,14 +199,14 @@ public final class Replica {
         }
     }
 
-    public void setGoal(Goal newGoal) {
-        goal = newGoal;
+    public void setTargetConfiguration(TargetConfiguration newTargetConfiguration) {
+        targetConfiguration = newTargetConfiguration;
     }
 
     /** On a leader, stops or resumes the advance of the commit index. Replication goes on meanwhile. */
-    public void setCommitHeld(boolean isHeld) {
+    public void setCommitPaused(boolean isPaused) {
         if (leader != null) {
-            leader.setCommitHeld(isHeld);
+            leader.setCommitPaused(isPaused);
         }
     }
 
@@ -266,8 +266,8 @@ public final class Replica {
         return leader != null ? leader.getStreamedIndex() : log.getCommitIndex();
     }
 
-    Goal getGoal() {
-        return goal;
+    TargetConfiguration getTargetConfiguration() {
+        return targetConfiguration;
     }
 
     boolean hasState() {
@@ -291,7 +291,7 @@ public final class Replica {
         log.append(new Entry(term, Entry.ALL_KEYS, Entry.NO_COMMAND, membership));
     }
 
-    /** {@code recoveredMembership} replaces the tokens of restarted voters after a recovery election. */
+    /** {@code recoveredMembership} replaces the incarnation ids of restarted voters after a recovery election. */
     void becomeLeader(@Nullable Membership recoveredMembership) {
         election.onLeaderFound();
         leaderId = self.nodeId();

@@ -21,11 +21,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds refusals that tell the caller where to go next. */
-public final class Refusals {
+public final class ErrorResponses {
     private static final long RELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final NodeContext context;
-    private final ReplicaSet replicas;
+    private final ReplicaRegistry replicas;
 
     /** The last routes. A split refuses all queued writes of the arc at once, and each with the same ones. */
     private @Nullable CachedRoutes cachedRoutes;
@@ -33,17 +33,17 @@ public final class Refusals {
     private record CachedRoutes(
             long epoch, long arcId, long revision, @Nullable Position root, List<Arc> routes) {}
 
-    public Refusals(NodeContext context, ReplicaSet replicas) {
+    public ErrorResponses(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
     }
 
-    public Response.Refusal createNotOwner(long arcId, @Nullable Position root, String reason) {
+    public Response.ErrorResponse createNotOwner(long arcId, @Nullable Position root, String reason) {
         return createWithReason(arcId, root, ErrorCode.NOT_OWNER, reason);
     }
 
     /** {@code reason} is the text between the node and the arc in the message. */
-    public Response.Refusal createWithReason(long arcId, @Nullable Position root, ErrorCode code, String reason) {
+    public Response.ErrorResponse createWithReason(long arcId, @Nullable Position root, ErrorCode code, String reason) {
         ArcReplica replica = replicas.find(arcId);
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
         if (code == ErrorCode.UNAVAILABLE
@@ -71,7 +71,7 @@ public final class Refusals {
         }
     }
 
-    public Response.Refusal createDamaged(long arcId) {
+    public Response.ErrorResponse createDamaged(long arcId) {
         return create(arcId, null, describeDamage(arcId));
     }
 
@@ -90,7 +90,7 @@ public final class Refusals {
                         false);
     }
 
-    public Response.Refusal createOverloaded(long arcId) {
+    public Response.ErrorResponse createOverloaded(long arcId) {
         context.counters().increment(Counter.OVERLOAD_REFUSALS);
         return create(
                 arcId,
@@ -102,7 +102,7 @@ public final class Refusals {
     }
 
     /** Adds what this node knows of the arc and, if the route is wrong, of the other arcs that hold parts of {@code root}. */
-    public Response.Refusal create(long arcId, @Nullable Position root, Outcome.Refused refused) {
+    public Response.ErrorResponse create(long arcId, @Nullable Position root, Outcome.Refused refused) {
         ArcReplica replica = replicas.find(arcId);
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
         ErrorCode code = refused.code();
@@ -111,7 +111,7 @@ public final class Refusals {
         if (isWrongRoute) {
             context.counters().increment(Counter.ROUTE_REFUSALS);
         }
-        return new Response.Refusal(
+        return new Response.ErrorResponse(
                 code,
                 refused.message(),
                 refused.isFinal(),
@@ -157,7 +157,7 @@ public final class Refusals {
             routes.add(machine.getArc());
             if (placement == null
                     || placement.arc().splitEpoch() < machine.getArc().splitEpoch()) {
-                routes.addAll(machine.getState().lastSplitPieces());
+                routes.addAll(machine.getState().lastSplitChildren());
             }
             if (root != null && machine.getArc().splitEpoch() > 0) {
                 routes.addAll(context.topology().get().getArcIndex().findOverlapping(Interval.ofSubtree(root)));

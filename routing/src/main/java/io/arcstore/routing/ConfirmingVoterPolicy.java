@@ -6,10 +6,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a read is a {@link WitnessCall}, and with which witness. That saves a round trip, but the probes of a client
+ * Decides whether a read is a {@link ConfirmingVoterCall}, and with which confirming voter. That saves a round trip, but the probes of a client
  * are not batched like those of a node. So it is used only where round trips are long and requests too few to form batches.
  */
-final class WitnessPolicy {
+final class ConfirmingVoterPolicy {
     private static final long ENABLING_LATENCY_NANOS = TimeUnit.MICROSECONDS.toNanos(2000);
 
     /** Below half of {@link #ENABLING_LATENCY_NANOS}, because enabling the policy halves the mean latency. */
@@ -17,19 +17,19 @@ final class WitnessPolicy {
 
     private static final int MAX_PENDING_ATTEMPTS = 4;
 
-    /** With other replica counts, the leader and one witness are not the smallest quorum. */
+    /** With other replica counts, the leader and one confirming voter are not the smallest quorum. */
     private static final int OWNER_COUNT = 3;
 
     private final RouterContext context;
     private boolean isEnabled;
 
-    WitnessPolicy(RouterContext context) {
+    ConfirmingVoterPolicy(RouterContext context) {
         this.context = context;
     }
 
     /** Returns the healthy follower with the lowest recent latency, or null if the server should confirm the read. */
     @Nullable
-    Peer selectWitness(Supplier<Arc> arcFinder) {
+    Peer selectConfirmingVoter(Supplier<Arc> arcFinder) {
         isEnabled = context.hedgePolicy().getMeanLatencyNanos()
                 >= (isEnabled ? DISABLING_LATENCY_NANOS : ENABLING_LATENCY_NANOS);
         if (!isEnabled) {

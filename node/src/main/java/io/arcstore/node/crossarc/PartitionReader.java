@@ -9,46 +9,46 @@ import io.arcstore.node.read.BoundedScan;
 import io.arcstore.node.read.ReadBarrier;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.Refusals;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ErrorResponses;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.protocol.PieceRequest.ReadPiece;
+import io.arcstore.protocol.PartitionRequest.ReadPartition;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Serves the part of one piece in a cross-arc read. */
-final class PieceReader {
+/** Serves the part of one partition in a cross-arc read. */
+final class PartitionReader {
     private final NodeContext context;
-    private final ReplicaSet replicas;
-    private final Refusals refusals;
+    private final ReplicaRegistry replicas;
+    private final ErrorResponses errorResponses;
     private final ReadConfirmer confirmer;
     private final ArcScanner scanner;
-    private final CommitHolds holds;
+    private final CommitPauses commitPauses;
 
-    PieceReader(NodeContext context, ReplicaSet replicas, ReadConfirmer confirmer, ArcScanner scanner) {
+    PartitionReader(NodeContext context, ReplicaRegistry replicas, ReadConfirmer confirmer, ArcScanner scanner) {
         this.context = context;
         this.replicas = replicas;
-        this.refusals = new Refusals(context, replicas);
+        this.errorResponses = new ErrorResponses(context, replicas);
         this.confirmer = confirmer;
         this.scanner = scanner;
-        this.holds = new CommitHolds(context.scheduler());
+        this.commitPauses = new CommitPauses(context.scheduler());
     }
 
     /** A read without scans includes every committed write to the root with {@code rootHash}, which may stand for all roots. */
-    void onRead(ReadPiece read, long rootHash, ReplyChannel channel, Consumer<Response> responder) {
+    void onRead(ReadPartition read, long rootHash, ReplyChannel channel, Consumer<Response> responder) {
         context.counters().increment(Counter.READS);
         ArcReplica replica = replicas.find(read.arcId());
         if (replica == null) {
-            responder.accept(refusals.createNotOwner(read.arcId(), read.root(), "has no replica of"));
+            responder.accept(errorResponses.createNotOwner(read.arcId(), read.root(), "has no replica of"));
             return;
         }
         PendingRead pending = new PendingRead(replica, read, rootHash, channel, responder);
         ArcStateMachine machine = replica.findMachine();
         if (machine != null
-                && read.holdNanos() > 0
+                && read.commitPauseNanos() > 0
                 && !read.scans().isEmpty()
                 && replica.getRaft().isEstablishedLeader()) {
             // If this leader is deposed and its state is stale, the confirmed validation finds a later version.
@@ -59,12 +59,16 @@ final class PieceReader {
     }
 
     private final class PendingRead extends ReadBarrier implements BoundedScan.Caller {
-        private final ReadPiece read;
+        private final ReadPartition read;
         private final ReplyChannel channel;
         private final Consumer<Response> responder;
 
         PendingRead(
-                ArcReplica replica, ReadPiece read, long rootHash, ReplyChannel channel, Consumer<Response> responder) {
+                ArcReplica replica,
+                ReadPartition read,
+                long rootHash,
+                ReplyChannel channel,
+                Consumer<Response> responder) {
             super(replica, rootHash, context.getNanos() + ReadConfirmer.TIMEOUT_NANOS);
             this.read = read;
             this.channel = channel;
@@ -76,23 +80,24 @@ final class PieceReader {
             ArcReplica replica = getReplica();
             if (!isCurrent(machine)) {
                 onFailed(ErrorCode.STALE_EPOCH, "has split");
-            } else if (read.holdNanos() > 0 && replica.getRaft().isEstablishedLeader()) {
-                holds.acquire(replica, read.holdId(), read.holdNanos());
+            } else if (read.commitPauseNanos() > 0 && replica.getRaft().isEstablishedLeader()) {
+                commitPauses.acquire(replica, read.commitPauseId(), read.commitPauseNanos());
                 if (replica.isApplied()) {
                     runScans(machine);
                 } else {
-                    replica.await(replica::isApplied, context.getNanos() + read.holdNanos(), () -> runScans(machine));
+                    replica.await(
+                            replica::isApplied, context.getNanos() + read.commitPauseNanos(), () -> runScans(machine));
                 }
             } else {
                 runScans(machine);
-                holds.release(read.arcId(), read.holdId());
+                commitPauses.release(read.arcId(), read.commitPauseId());
             }
         }
 
         @Override
         protected void onFailed(ErrorCode code, String reason) {
-            holds.release(read.arcId(), read.holdId());
-            responder.accept(refusals.createWithReason(read.arcId(), read.root(), code, reason));
+            commitPauses.release(read.arcId(), read.commitPauseId());
+            responder.accept(errorResponses.createWithReason(read.arcId(), read.root(), code, reason));
         }
 
         /** The scans may see a later state than {@code lastVersion}, but then the coordinator's validation fails. */
@@ -117,7 +122,7 @@ final class PieceReader {
         private void respond(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
             if (isCurrent(machine)) {
                 getReplica().countRead();
-                responder.accept(new Response.PieceResult(
+                responder.accept(new Response.PartitionResult(
                         lastVersion, getNodes(), results, getReplica().getRaft().getLeaderId()));
             } else {
                 restartBarrier();
@@ -141,12 +146,12 @@ final class PieceReader {
 
         @Override
         public void onUnreadable() {
-            holds.release(read.arcId(), read.holdId());
-            responder.accept(refusals.createDamaged(read.arcId()));
+            commitPauses.release(read.arcId(), read.commitPauseId());
+            responder.accept(errorResponses.createDamaged(read.arcId()));
         }
 
         private void restartBarrier() {
-            holds.release(read.arcId(), read.holdId());
+            commitPauses.release(read.arcId(), read.commitPauseId());
             confirmer.confirm(this);
         }
 

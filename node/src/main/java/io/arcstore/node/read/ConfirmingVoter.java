@@ -4,7 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ReplicaSet;
+import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.PeerMessage.ReadProbe;
 import io.arcstore.protocol.PeerMessage.ReadProbeReply;
 import io.arcstore.protocol.ProbeAnswer;
@@ -12,21 +12,21 @@ import io.arcstore.protocol.ProbeQuery;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.raft.RaftLog;
-import io.arcstore.raft.Replica;
+import io.arcstore.raft.RaftNode;
 import io.arcstore.raft.Voter;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Answers read probes from memory. */
-public final class Witness {
+public final class ConfirmingVoter {
     /** How far back a log is searched for entries that affect a read. */
     static final int MAX_SCANNED_ENTRIES = 2048;
 
-    private static final ProbeAnswer NO_REPLICA = new ProbeAnswer(Voter.VACANT, 0, 0, 0, 0);
+    private static final ProbeAnswer NO_REPLICA = new ProbeAnswer(Voter.DEMOTED, 0, 0, 0, 0);
 
-    private Witness() {}
+    private ConfirmingVoter() {}
 
-    public static void answerProbe(NodeContext context, ReplicaSet replicas, String peerId, ReadProbe probe) {
+    public static void answerProbe(NodeContext context, ReplicaRegistry replicas, String peerId, ReadProbe probe) {
         List<ProbeAnswer> answers = new ArrayList<>(probe.queries().size());
         for (ProbeQuery query : probe.queries()) {
             ArcReplica replica = replicas.find(query.arcId());
@@ -38,22 +38,23 @@ public final class Witness {
         context.outbox().send(peerId, new ReadProbeReply(probe.round(), answers));
     }
 
-    public static Response answerClientProbe(NodeContext context, ReplicaSet replicas, Request.Probe probe) {
+    public static Response answerClientProbe(NodeContext context, ReplicaRegistry replicas, Request.Probe probe) {
         context.counters().increment(Counter.READ_CONFIRMATIONS);
         ArcReplica replica = replicas.find(probe.arcId());
         return replica == null
-                ? new Response.ProbeResult(Voter.VACANT, 0)
+                ? new Response.ProbeResult(Voter.DEMOTED, 0)
                 : new Response.ProbeResult(
-                        replica.getRaft().getSelf().token(), replica.getRaft().getTerm());
+                        replica.getRaft().getSelf().incarnationId(),
+                        replica.getRaft().getTerm());
     }
 
-    private static ProbeAnswer answerQuery(Replica raft, ProbeQuery query) {
+    private static ProbeAnswer answerQuery(RaftNode raft, ProbeQuery query) {
         RaftLog log = raft.getLog();
         long requiredIndex = log.findLastAffecting(query.rootHash(), query.appliedIndex(), MAX_SCANNED_ENTRIES);
         // The asker can verify only an entry that it holds, so it gets no higher commit index than it needs.
         long commitIndex = Math.min(requiredIndex, log.getCommitIndex());
         return new ProbeAnswer(
-                raft.getSelf().token(),
+                raft.getSelf().incarnationId(),
                 raft.getTerm(),
                 requiredIndex,
                 commitIndex,
