@@ -31,7 +31,11 @@ final class SplitPlanner {
     }
 
     static List<Plan.SplitRequest> planSplits(Layout layout, ClusterSettings settings) {
-        double arcCount = computeArcCount(layout.getRemainingMembers(), settings);
+        // Arcs never merge, so a period with one copy must not multiply them.
+        double arcCount = computeArcCount(
+                layout.getRemainingMembers(),
+                settings.withReplicationFactor(
+                        Math.max(settings.replicationFactor(), ClusterSettings.DEFAULT.replicationFactor())));
         double totalBytes =
                 layout.arcs.stream().mapToDouble(PlannedArc::getBytes).sum();
         List<Plan.SplitRequest> requests = new ArrayList<>();

@@ -33,6 +33,17 @@ class ReplicaCountRepairTest {
     }
 
     @Test
+    void loweringToOneCopySplitsNoArc() {
+        ClusterModel cluster = createCluster(3, 5, 1);
+        int arcCount = cluster.getDataArcs().size();
+
+        cluster.setReplicationFactor(1);
+        cluster.runUntilStable();
+
+        assertThat(cluster.getDataArcs()).hasSize(arcCount);
+    }
+
+    @Test
     void loweringKeepsNoReplicaOnAnUnreachableNode() {
         ClusterModel cluster = createCluster(3, 3, 1);
         cluster.setReplicationFactor(1);
