@@ -57,6 +57,8 @@ Thousands of seeds had missed these. Each is now a scripted scenario.
   diverged outside the lost range. Only a replica that is behind no other one may now accept a loss.
 - A run of entries loaded its documents before any was applied. So a put of a lost document and a patch of it, in one run, suspended every replica. A run that meets damage is now halved first.
 - A suspended follower asked for a snapshot only above its own limit of 24 MiB of unapplied entries. The budget of a small node refuses entries earlier, so it never reached the index of a source.
+- A majority let a split pass one suspended replica, which then deleted the last intact copy of a key that the other two had lost. One suspended owner now postpones the split.
+  An owner that is down at the split, or that first meets the damage while it replays its log, still skips it.
 
 ## Splits
 

@@ -12,8 +12,6 @@ import io.arcstore.node.state.WorkingSet;
 import io.arcstore.protocol.RepairRequest.ConfirmSplit;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -22,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms that a majority of the owners can apply a split, before their leader logs it. A replica that is suspended before
- * the split skips it, and has no copy of the new arcs. If two did that, damage on the third would be a loss.
+ * the split skips it, and deletes its copy of the new arcs, which may be the last intact one. So one such replica postpones the split.
  */
 final class SplitBarrier {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** How long the other owners have to report damage, once a majority has confirmed. */
+    private static final long MINORITY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
@@ -48,57 +48,92 @@ final class SplitBarrier {
     }
 
     void onRequest(ConfirmSplit request, Consumer<Response> responder) {
-        Consumer<Boolean> onChecked = canApply -> responder.accept(
-                canApply
-                        ? new Response.Done()
-                        : Response.ErrorResponse.of(
-                                ErrorCode.UNAVAILABLE,
-                                "node " + context.nodeId() + " cannot split arc " + request.arcId() + " yet"));
         ArcReplica replica = replicas.find(request.arcId());
         if (replica == null) {
-            onChecked.accept(false);
+            responder.accept(createError(request, ErrorCode.UNAVAILABLE));
             return;
         }
         replica.observeCommit(request.index(), request.term());
         awaitApplied(replica, request.index(), machine -> {
             if (machine == null) {
-                onChecked.accept(false);
+                responder.accept(
+                        createError(request, isSuspended(replica) ? ErrorCode.DATA_DAMAGED : ErrorCode.UNAVAILABLE));
                 return;
             }
             WorkingSet workingSet = new WorkingSet();
             machine.collectDependencies(
                     new Command.SplitArc(request.split(), replica.getRaft().getSelf()), workingSet);
-            workingSet.loadFromStore(context.store(), machine.getKeyspace(), onChecked);
+            workingSet.loadFromStore(
+                    context.store(),
+                    machine.getKeyspace(),
+                    isLoaded -> responder.accept(
+                            isLoaded ? new Response.Done() : createError(request, ErrorCode.DATA_DAMAGED)));
         });
+    }
+
+    private Response createError(ConfirmSplit request, ErrorCode code) {
+        return Response.ErrorResponse.of(
+                code, "node " + context.nodeId() + " cannot split arc " + request.arcId() + " yet");
     }
 
     private void askOwners(ArcState state, Split split, Consumer<Boolean> callback) {
         List<String> ownerIds = state.arc().owners();
         Request request = new ConfirmSplit(state.arc().id(), state.appliedIndex(), state.appliedTerm(), split);
-        int majority = ownerIds.size() / 2 + 1;
-        List<Boolean> answers = new ArrayList<>();
-        for (String ownerId : ownerIds) {
-            context.calls().call(ownerId, request, TIMEOUT_NANOS, response -> {
-                boolean canApply = response instanceof Response.Done;
-                answers.add(canApply);
-                if (Collections.frequency(answers, canApply)
-                        == (canApply ? majority : ownerIds.size() - majority + 1)) {
-                    callback.accept(canApply);
-                }
-            });
-        }
+        Round round = new Round(ownerIds.size(), callback);
+        ownerIds.forEach(ownerId -> context.calls().call(ownerId, request, TIMEOUT_NANOS, round::onResponse));
     }
 
-    /** {@code callback} gets the state machine once it has applied {@code index}, or null after the timeout. */
+    private static boolean isSuspended(ArcReplica replica) {
+        ArcStateMachine machine = replica.findMachine();
+        return machine != null && machine.getDamage().isSuspended();
+    }
+
+    /** {@code callback} gets the state machine once it has applied {@code index}, or null after a suspension or the timeout. */
     private void awaitApplied(ArcReplica replica, long index, Consumer<@Nullable ArcStateMachine> callback) {
         BooleanSupplier isApplied = () -> {
             ArcStateMachine machine = replica.findMachine();
             return machine != null && machine.getAppliedIndex() >= index;
         };
         replica.await(
-                isApplied,
+                () -> isApplied.getAsBoolean() || isSuspended(replica),
                 context.getNanos() + TIMEOUT_NANOS,
                 () -> callback.accept(isApplied.getAsBoolean() ? replica.findMachine() : null));
         replica.markDirty();
+    }
+
+    /** Counts the responses of the owners, and runs its callback once. */
+    private final class Round {
+        private final int majority;
+        private final Consumer<Boolean> callback;
+        private int pendingCount;
+        private int confirmedCount;
+        private boolean isFinished;
+
+        Round(int ownerCount, Consumer<Boolean> callback) {
+            this.majority = ownerCount / 2 + 1;
+            this.pendingCount = ownerCount;
+            this.callback = callback;
+        }
+
+        void onResponse(Response response) {
+            pendingCount--;
+            confirmedCount += response instanceof Response.Done ? 1 : 0;
+            boolean isDamaged =
+                    response instanceof Response.ErrorResponse error && error.code() == ErrorCode.DATA_DAMAGED;
+            if (isDamaged || confirmedCount + pendingCount < majority) {
+                finishRound(false);
+            } else if (pendingCount == 0) {
+                finishRound(true);
+            } else if (confirmedCount >= majority) {
+                context.scheduler().schedule(MINORITY_TIMEOUT_NANOS, () -> finishRound(true));
+            }
+        }
+
+        private void finishRound(boolean isConfirmed) {
+            if (!isFinished) {
+                isFinished = true;
+                callback.accept(isConfirmed);
+            }
+        }
     }
 }

@@ -200,6 +200,24 @@ class DamageTest extends Scenario {
     }
 
     @Test
+    void suspendedReplicaKeepsTheLastIntactCopyAcrossASplit() {
+        MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
+        damageOrders("n3", 0, 1);
+        damageOrders("n1", 7, 8);
+        damageOrders("n2", 7, 8);
+        patchOrders(0, 1, 2).awaitValue();
+        operator.requestRangeSplit(getOrder(5)).awaitValue();
+        cluster.runFor(3 * SECOND);
+
+        repairCalls.release();
+        cluster.waitUntil(
+                "the arc has split", () -> inspector.getArc(getOrder(5)).id() != ARC_ID);
+        awaitRepair();
+
+        assertThat(client.awaitJson(getOrder(7))).isEqualTo(createValue(7));
+    }
+
+    @Test
     void laggingReplicaKeepsItsDocumentsUntilASnapshotIsComplete() {
         cluster.getNode("n3").setPaused(true);
         isolateNodes("n3");
