@@ -113,3 +113,68 @@ exported the same documents to both clients, kept the versions of two sampled pa
 resumed and took a backup. In mixed clusters, nodes of different versions refused each other and logged why; none exited, and no document was lost.
 
 Not covered, beyond the list above: the limit on unsynced log records, which no leader reached, aborted snapshots and trims of results.
+
+## Third check: damage, full disks, memory and restarts
+
+A new driver and checker, again sharing no code with the project, used only HTTP and the command line. Five nodes of 512 MiB, each on its own ext4 file
+system of 1,240 MiB, shared a machine whose 32 cores were overloaded by other work, so the times below are noisy. The driver is not in the repository.
+
+| Data | Load | Check |
+|---|---|---|
+| 6 roots, of which 2 to 4 are split | 12 writers of batches that are conditional on one document and name their predecessor | The last read gives one order. Each snapshot equals the model, versions included, and agrees with real time. |
+| 30,000 documents of 1 KB, and 4 roots of up to 16 MiB | One writer per key, often with idempotency keys; gets, pages, cursors, exports and backups | Each key is a linearizable register. |
+| 2 documents | 6 unconditional writers | Each write has one version, in an order that agrees with real time. |
+
+The 26 kinds of round combine kills, pauses and partitions with: bit flips in tables, log segments and manifests of running and stopped nodes; damage on
+every owner of 12 arcs, also with an empty disk or a dead node; disks filled by writes or by another file; maximum-size requests; old and empty disks on the same
+boot; an emptied `/dev/shm`; replication factors 1 and 5; splits; and drains. After each round, no process may have exited, and 300 roots must accept writes without an operator.
+
+| Commit | Rounds | Recorded calls | Violations in the history | Peak resident MiB of a node |
+|---|---|---|---|---|
+| 075d40c | 7 | 60,841 | 0, with an incomplete checker | 470 |
+| 4189779 | 11 | 66,456 | 0, with an incomplete checker | 389 |
+| 4189779 | 3 | 107,595 | 0 | 388 |
+| a5d90d6 | 25 | 263,800 | 0 | **517** |
+| 2039906 | 32 | 366,667 | 0 | 394 |
+| 00dd8ef | 24 | 380,252 | 0 | 387 |
+
+| Promise | Evidence from these runs |
+|---|---|
+| P1, P2, P7, P8, atomic batches, versions, cursors, idempotency keys, exports, backups | 480,629 acknowledged writes, of which 383 had 4 MB or more. None was lost, and no refused write appeared. |
+| P3 | 2,400 reads changed only the counters of owners. |
+| P4, P5 | 11,798 writes got `DRAINING`. In the three drains that were checked, no write succeeded, reads did, and resume named the isolated node. |
+| P9 | 438 flips in tables, 61 in segments and 25 in manifests and file copies; 80 arcs damaged on every owner; 12,042 `DISK_FULL`. No exit and no `DATA_DAMAGED`, and each round's last scrub found every replica intact. |
+| A restarted majority serves by itself | All five rounds with a dead node. |
+
+Each run falsifies its record in 15 ways. That showed that the checker did not compare the first kind of root with real time in the first two runs; it has rejected
+all 15 since. As a control on real nodes, a node's `/dev/shm` file was rolled back together with its disk. That gave 63 violations in 12,219 calls.
+
+### Cases that failed on 95c767b
+
+These ran on builds from e1b7e2b to 00dd8ef.
+
+| Case | Result |
+|---|---|
+| 200,000 documents, a flipped bit in the largest table of all three nodes, `backup` | The export and the restored backup equal the input. No quarantine. |
+| A flipped bit on a single node | 15 of 20,000 documents get `DATA_DAMAGED`, and so does the export. |
+| No permission for the store; `cluster init` after a quarantine | Both exit with 1 and the reason. |
+| A nested object of 4 MB patched with itself at 512m | Applied, and intact after a restart; 345 MiB |
+| 16 readers of 32 partitions at 4g; 64 readers of 16 MB at 512m | No exit; 2,411 and 350 MiB. Under the heaviest foreign load, up to half of the reads got `UNAVAILABLE`. |
+| 150,000 documents imported at 4g, started at 512m | All exported; 330 MiB |
+| 10 minutes of mixed load at 1g | 338,124 calls without a failure; 801 MiB |
+| One node on 1,240 MiB and on 11 GiB: fill, restart, delete half, restart | 507 at 1,076 and 10,087 MiB. The deletes left 648 and 5,306 MiB within a minute, and writes resumed. |
+| 19,791 overwrites, and a deleted text | 7 MiB of log, and 20 KiB after 45 s. With an erasure deadline of 120 s, no file had the text by then. |
+| 0.6 GB of documents under steady deletes | At most 1,409 MiB in 20 samples |
+| Destructive requests, restored versions, truncated gzip, growth from one node, `locate`, file modes, a new root token | As documented |
+| One owner dead for 2 s and another restarted; one of five absent after a clean stop | All 400 sampled roots accept writes after 4 to 9 s, in six of six trials; and after 11 s |
+| Old disks of three removed nodes, while their successors are paused | If their seeds name the successors, all 40 calls get `UNAVAILABLE`, and `status` says why. Otherwise they serve old documents and accept writes, as documented, until the successors wake. |
+
+### Findings
+
+- On 075d40c, that fork still served 45 s after the successors woke, although their seeds named its nodes. On 00dd8ef it set its data aside within a second, and its nodes exited.
+- On a5d90d6, two nodes reached 515 and 517 MiB. The same kinds of round reached 394 MiB after 5d3eea1.
+- A gateway reached 5,707 MiB under 64 readers of 16 MB. With its heap capped, it reaches 1,203 MiB.
+- On e1b7e2b, `token list` with a read token printed an empty list and exited with 0.
+- Changing the replication factor from 3 to 1 and back raised the number of arcs from 112 to 311. Arcs are never merged.
+
+Not covered: P6, which HTTP cannot exercise directly; power loss, clock changes, mixed releases, and changes of the members under the recorded load.
