@@ -85,7 +85,11 @@ public final class HistoryGuard {
         return context.getNanos() - overrideEndNanos < 0;
     }
 
+    /** A client can report any history, so its report ends here even if a forced recovery would not supersede it. */
     public void overrideEvidence() {
+        if (!hasRivalTopology) {
+            rivalHistory = null;
+        }
         overrideEndNanos = context.getNanos() + OVERRIDE_NANOS;
     }
 

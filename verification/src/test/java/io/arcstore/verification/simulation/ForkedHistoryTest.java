@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.History;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.Request;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
@@ -93,6 +95,26 @@ class ForkedHistoryTest {
                 .allSatisfy((_, rival) -> assertThat(rival.getEpoch()).isGreaterThanOrEqualTo(validEpoch));
         assertThat(OLD_NODES).allMatch(nodeId -> cluster.getInspector().findReplica(nodeId, 1) != null);
         assertThat(forked.awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    @Test
+    void operatorOverridesAReportedHistoryWhateverItsTime() {
+        History.Recovery recovery = new History.Recovery(1, 1, 1, Long.MAX_VALUE, true);
+        SimulatedClient client = cluster.createClient();
+        callEveryNode(
+                client,
+                new Request.ReportHistory(cluster.getTopology().getClusterId(), new History(1, List.of(recovery))));
+        assertThat(client.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+        callEveryNode(client, new Request.DeclareNodesLost(List.of()));
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    private void callEveryNode(SimulatedClient client, Request request) {
+        cluster.getNodeIds()
+                .forEach(nodeId -> client.getProcess().getRouter().callNode(nodeId, request, SECOND, _ -> {}));
+        cluster.runFor(2 * SECOND);
     }
 
     private void restoreOldDisks() {
