@@ -149,6 +149,8 @@ boot; an emptied `/dev/shm`; replication factors 1 and 5; splits; and drains. Af
 Each run falsifies its record in 15 ways. That showed that the checker did not compare the first kind of root with real time in the first two runs; it has rejected
 all 15 since. As a control on real nodes, a node's `/dev/shm` file was rolled back together with its disk. That gave 63 violations in 12,219 calls.
 
+After the renames and module moves, 8 further rounds on 1d6cd96 recorded 117,047 calls without a violation.
+
 ### Cases that failed on 95c767b
 
 These ran on builds from e1b7e2b to 00dd8ef.
@@ -174,7 +176,7 @@ These ran on builds from e1b7e2b to 00dd8ef.
 - On 075d40c, that fork still served 45 s after the successors woke, although their seeds named its nodes. On 00dd8ef it set its data aside within a second, and its nodes exited.
 - On a5d90d6, two nodes reached 515 and 517 MiB. The same kinds of round reached 394 MiB after 5d3eea1.
 - A gateway reached 5,707 MiB under 64 readers of 16 MB. With its heap capped, it reaches 1,203 MiB.
-- On e1b7e2b, `token list` with a read token printed an empty list and exited with 0.
-- Changing the replication factor from 3 to 1 and back raised the number of arcs from 112 to 311. Arcs are never merged.
+- On e1b7e2b, `token list` with a read token printed an empty list and exited with 0. On 49d6938 it gets `FORBIDDEN`.
+- Changing the replication factor from 3 to 1 and back raised the number of arcs from 112 to 311, and arcs are never merged. After f097d7a it stays at 112.
 
 Not covered: P6, which HTTP cannot exercise directly; power loss, clock changes, mixed releases, and changes of the members under the recorded load.
