@@ -29,7 +29,7 @@ public final class StatusRelay {
     static final long BYPASS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long EPOCH_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final long POLL_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ControllerHost host;
@@ -48,6 +48,10 @@ public final class StatusRelay {
         } else {
             new RelayedPoll(query, sink).start(host.getTree().listChildren(host.getNodeId()));
         }
+    }
+
+    public void onTopologyChanged() {
+        polls.values().forEach(RelayedPoll::answerIfCaughtUp);
     }
 
     public void onBatch(StatusBatch batch) {
@@ -93,6 +97,7 @@ public final class StatusRelay {
         private final Set<String> answeredNodeIds = new HashSet<>();
         private final List<EncodedStatus> batch = new ArrayList<>();
         private boolean isExpired;
+        private boolean wasBehind;
 
         RelayedPoll(StatusQuery query, Consumer<List<EncodedStatus>> sink) {
             this.query = query;
@@ -110,9 +115,7 @@ public final class StatusRelay {
             });
             childIds.forEach(this::querySubtree);
             addStatus(encodeStatus(host.getNodeStatus()));
-            if (isBehind()) {
-                answerWhenCurrent();
-            }
+            wasBehind = isBehind();
         }
 
         void addStatus(EncodedStatus status) {
@@ -133,11 +136,10 @@ public final class StatusRelay {
             });
         }
 
-        private void answerWhenCurrent() {
-            if (!isBehind()) {
+        void answerIfCaughtUp() {
+            if (wasBehind && !isBehind()) {
+                wasBehind = false;
                 addStatus(encodeStatus(host.getNodeStatus()));
-            } else if (!isExpired) {
-                host.getScheduler().schedule(EPOCH_CHECK_INTERVAL_NANOS, this::answerWhenCurrent);
             }
         }
 

@@ -70,6 +70,7 @@ public final class ControllerGateway implements ControllerHost {
 
     /** Starts once the node has a topology. */
     public void start() {
+        context.topology().addListener(_ -> statusRelay.onTopologyChanged());
         reporter.start();
     }
 
