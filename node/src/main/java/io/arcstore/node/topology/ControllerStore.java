@@ -197,6 +197,7 @@ public final class ControllerStore {
                     boolean isCommitted = outcome instanceof Outcome.Applied;
                     if (isCommitted) {
                         context.topology().adopt(delta);
+                        topologyService.broadcast(delta);
                     }
                     onComplete.accept(isCommitted);
                 });

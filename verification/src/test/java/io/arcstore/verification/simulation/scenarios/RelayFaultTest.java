@@ -106,6 +106,19 @@ class RelayFaultTest extends Scenario {
     }
 
     @Test
+    void epochIsPushedToEveryNodeThatCannotFetchIt() {
+        holdMessages(envelope -> envelope.carries(PeerMessage.TopologyQuery.class));
+
+        rebuildWithoutDelay();
+        cluster.runFor(SECOND / 10);
+
+        assertThat(cluster.getNodeIds())
+                .map(nodeId ->
+                        Objects.requireNonNull(inspector.findTopology(nodeId)).getEpoch())
+                .containsOnly(cluster.getTopology().getEpoch());
+    }
+
+    @Test
     void delayedAnswerToAnEarlierPollDoesNotPassAResume() {
         operator.awaitDrain(List.of(leafId));
         MessageHold hold = holdMessages(
