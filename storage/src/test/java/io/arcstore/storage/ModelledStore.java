@@ -33,6 +33,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
 
 /** A store, and a model of what was written to it. The arc id of each key prefix is the key prefix. */
 final class ModelledStore extends StoreContract<RocksDocumentStore> implements AutoCloseable {
@@ -108,6 +110,18 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
         List<StoreOperation> batch = new ArrayList<>(changes);
         batch.add(new StoreOperation.PutMetadata(key, HexFormat.of().parseHex(value)));
         awaitCallback(callback -> store.write(batch, callback));
+    }
+
+    /** Bypasses the store, whose {@link SpaceReclaimer} would compact the tombstone at once. The usage is not updated. */
+    void writeRangeTombstone(int keyPrefix, Interval interval) throws RocksDBException {
+        models.get(keyPrefix).applyOperation(new DeleteInterval(keyPrefix, keyPrefix, interval));
+        KeyRange range = new KeyRange(keyPrefix, interval);
+        RocksDatabase database = store.getDatabase();
+        try (WriteOptions options = new WriteOptions()) {
+            database.rocks()
+                    .deleteRange(
+                            database.documents(), options.setDisableWAL(true), range.encodeStart(), range.encodeEnd());
+        }
     }
 
     /** Replaces the documents from the first to the last of the ascending {@code puts}. */

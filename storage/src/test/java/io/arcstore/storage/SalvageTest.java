@@ -130,7 +130,8 @@ class SalvageTest {
     }
 
     @Test
-    void damageInLevelZeroRevivesNoDeletedOrOverwrittenDocumentAndSparesTheOthers() throws IOException {
+    void damageInLevelZeroRevivesNoDeletedOrOverwrittenDocumentAndSparesTheOthers()
+            throws IOException, RocksDBException {
         // Enough documents for a range tombstone, and too few bytes for a compaction.
         store.writeChanges(IntStream.range(DOCUMENT_COUNT, 5000)
                 .mapToObj(child -> store.createPut(0, encodeChild(0, child), 1))
@@ -139,7 +140,7 @@ class SalvageTest {
         store.writeChanges(IntStream.range(0, 150)
                 .mapToObj(index -> new DeleteDocument(0, 0, encodeChild(0, 10 * index + 1)))
                 .toList());
-        store.writeChanges(List.of(new DeleteInterval(0, 0, new Interval(encodeChild(0, 2900), encodeChild(0, 9000)))));
+        store.writeRangeTombstone(0, new Interval(encodeChild(0, 2900), encodeChild(0, 9000)));
         store.flushStore();
         TableFile newTable = store.listTables(false).getLast();
         store.close();
