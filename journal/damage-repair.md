@@ -62,9 +62,13 @@ Thousands of seeds had missed these. Each is now a scripted scenario.
 
 ## What the fault harness found
 
-It damages one large document on each owner, and wrote the three separately. In one run a checkpoint fell between the writes, so one owner's block spanned the other two documents.
-A mark reaches from the last readable key to the next one, so all three marks then included the empty range between two of the documents. Reads across it failed with `DATA_DAMAGED`.
-Proving such a range empty needs the separator keys of the table's index, which the Java binding does not expose. Not built: the harness now writes the three in one batch, and the manual states the limit.
+It damages one large document on each owner. In one run, reads of their root kept failing with `DATA_DAMAGED`. The files were not kept. By the offsets, a checkpoint fell between the three writes, so one owner's block spanned
+all three keys, and the other two had lost adjacent blocks.
+
+- A mark began just after the last readable key, so marks of adjacent blocks overlapped in absent keys. A search with backward seeks now finds the true start of the block.
+- Index separators without shortening remove the same overlap in one line, but only in new tables, and enlarge every index. Not chosen; the growth was not measured.
+- We first made the harness write the three in one batch. A reviewer reproduced the layout and showed that the test had been right, so it is unchanged.
+- Open: if the damaged blocks of all owners span one gap with interleaved keys, no document is lost, but scans across the gap fail until `cluster scrub --accept-loss`.
 
 ## Splits
 

@@ -34,6 +34,17 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
     private I iterator;
     private byte @Nullable [] key;
 
+    /** The position of a key relative to a boundary. An accepted key can stand for the boundary. */
+    private enum ProbeResult {
+        BEFORE,
+        AFTER,
+        ACCEPTED
+    }
+
+    private interface Prober {
+        ProbeResult probeKey(byte[] key) throws RocksDBException;
+    }
+
     /** The bytes that a seek could not read. {@code source} has the table or, if the offsets are unknown, the message. */
     private record Failure(String source, long startOffset, long endOffset) {
         static Failure parseFailure(RocksDBException exception) {
@@ -112,7 +123,11 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
             target = findEndOfFailure(target, failure);
         }
         if (!Arrays.equals(target, start)) {
-            skippedSpans.add(new KeySpan(start, target));
+            byte[] failureStart = findStartOfFailure(start);
+            skippedSpans.add(new KeySpan(KeySpan.isBefore(failureStart, target) ? failureStart : start, target));
+            // The search has moved the iterator.
+            seekReadableKey(target);
+            return;
         }
         key = null;
         if (isInSpan(target) && iterator.isValid()) {
@@ -131,12 +146,14 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
 
     /** Returns the damaged block that a seek meets, or null if it succeeds or is outside the span. */
     private @Nullable Failure attemptSeek(byte[] target) throws RocksDBException {
+        return isInSpan(target) ? attemptMove(() -> iterator.seek(target)) : null;
+    }
+
+    private @Nullable Failure attemptMove(Runnable move) throws RocksDBException {
         cancellationCheck.run();
         try {
-            if (isInSpan(target)) {
-                iterator.seek(target);
-                iterator.status();
-            }
+            move.run();
+            iterator.status();
             return null;
         } catch (RocksDBException exception) {
             RocksErrors.throwUnlessDamage(exception);
@@ -149,36 +166,61 @@ final class DamageSkippingScan<I extends AbstractRocksIterator<?>> implements Au
     }
 
     /**
-     * Returns the successor of the greatest key whose seek has the {@code failure} of {@code start}, found byte by byte. If the
+     * Skips the absent keys from {@code start} that belong to the intact block before the damage. A forward seek fails there too, so
+     * the marks of adjacent blocks on different replicas would otherwise overlap.
+     */
+    private byte[] findStartOfFailure(byte[] start) throws RocksDBException {
+        return isProvenEmpty(start, start)
+                ? findBoundary(start, probe -> isProvenEmpty(start, probe) ? ProbeResult.BEFORE : ProbeResult.AFTER)
+                : start;
+    }
+
+    private boolean isProvenEmpty(byte[] firstKey, byte[] lastKey) throws RocksDBException {
+        return isInSpan(lastKey)
+                && attemptMove(() -> iterator.seekForPrev(lastKey)) == null
+                && (!iterator.isValid() || KeySpan.isBefore(keyReader.apply(iterator), firstKey));
+    }
+
+    /**
+     * Returns the successor of the greatest key whose seek has the {@code failure} of {@code start}. If the
      * next block is damaged too, any key in that one will do.
      */
     private byte[] findEndOfFailure(byte[] start, Failure failure) throws RocksDBException {
-        byte[] failingKey = start;
+        return findBoundary(start, probe -> {
+            Failure probeFailure = attemptSeek(probe);
+            if (probeFailure != null && probeFailure.isBlockAfter(failure)) {
+                return ProbeResult.ACCEPTED;
+            }
+            return failure.equals(probeFailure) ? ProbeResult.BEFORE : ProbeResult.AFTER;
+        });
+    }
+
+    /** Returns the first key that is not before the boundary, found byte by byte. {@code start} must be before it. */
+    private static byte[] findBoundary(byte[] start, Prober prober) throws RocksDBException {
+        byte[] lowKey = start;
         for (int index = 0; index < MAX_PROBE_BYTES; index++) {
-            int failingByte = index < failingKey.length ? Byte.toUnsignedInt(failingKey[index]) : -1;
-            int passingByte = 256;
+            int lowByte = index < lowKey.length ? Byte.toUnsignedInt(lowKey[index]) : -1;
+            int highByte = 256;
             // The first probe settles each byte of a common prefix.
-            for (int probeByte = failingByte + 1;
-                    failingByte + 1 < passingByte;
-                    probeByte = (failingByte + passingByte) / 2) {
-                byte[] probe = Arrays.copyOf(failingKey, index + 1);
+            for (int probeByte = lowByte + 1; lowByte + 1 < highByte; probeByte = (lowByte + highByte) / 2) {
+                byte[] probe = Arrays.copyOf(lowKey, index + 1);
                 probe[index] = (byte) probeByte;
-                Failure probeFailure = attemptSeek(probe);
-                if (probeFailure != null && probeFailure.isBlockAfter(failure)) {
-                    return probe;
-                }
-                if (failure.equals(probeFailure)) {
-                    failingByte = probeByte;
-                    failingKey = probe;
-                } else {
-                    passingByte = probeByte;
+                switch (prober.probeKey(probe)) {
+                    case BEFORE -> {
+                        lowByte = probeByte;
+                        lowKey = probe;
+                    }
+                    case AFTER -> highByte = probeByte;
+                    case ACCEPTED -> {
+                        return probe;
+                    }
                 }
             }
-            if (failingByte < 0) {
-                return RecordCodec.getSuccessor(failingKey);
+            if (lowByte < 0) {
+                return RecordCodec.getSuccessor(lowKey);
             }
         }
-        return getPrefixEnd(failingKey);
+        return getPrefixEnd(lowKey);
     }
 
     /** Returns the smallest key above all that start with {@code prefix}. */

@@ -132,7 +132,7 @@ class SalvageTest {
     @Test
     void damageInLevelZeroRevivesNoDeletedOrOverwrittenDocumentAndSparesTheOthers()
             throws IOException, RocksDBException {
-        // Enough documents for a range tombstone, and too few bytes for a compaction.
+        // Documents for the range tombstone to cover, with too few bytes for a compaction.
         store.writeChanges(IntStream.range(DOCUMENT_COUNT, 5000)
                 .mapToObj(child -> store.createPut(0, encodeChild(0, child), 1))
                 .toList());
@@ -153,6 +153,26 @@ class SalvageTest {
         assertThat(store.countLostDocuments()).isBetween(1, DOCUMENTS_PER_BLOCK + 6);
         store.repairMarks();
         store.assertComplete();
+    }
+
+    @Test
+    void markLeavesOutTheAbsentKeysOfThePreviousBlock() throws IOException {
+        List<PutDocument> puts = IntStream.of(1, 5)
+                .mapToObj(child -> store.createPut(1, encodeChild(0, child), 40_000))
+                .toList();
+        store.writeChanges(puts);
+        store.flushStore();
+        TableFile newTable = store.listTables(false).getLast();
+        store.restartStore();
+        TestFiles.flipBit(newTable.path(), 60_000, 0);
+
+        store.verifyFiles();
+
+        assertThat(store.countLostDocuments()).isOne();
+        var first = puts.getFirst().document();
+        assertThat(store.scanVersions(
+                        1, new Interval(first.position(), first.position().getSubtreeEnd()), false))
+                .containsExactly(first.version());
     }
 
     @ParameterizedTest(name = "{0} bytes before the end")

@@ -109,9 +109,7 @@ final class DamageInjector {
     }
 
     private void damageAllTables(List<String> ownerIds) {
-        // One write puts the markers in adjacent blocks of one table. Blocks of different tables can span the same
-        // keys.
-        List<String> markers = storeMarkers(ownerIds);
+        List<String> markers = ownerIds.stream().map(this::storeMarker).toList();
         flushTables(ownerIds, markers.getLast());
         killSomeNodes(ownerIds);
         findings.recordFault(Fault.DAMAGE_ALL_TABLES, ownerIds);
@@ -151,20 +149,12 @@ final class DamageInjector {
                 .owners();
     }
 
+    /** Stores random text in the child {@code segment} of the root, and returns it. */
     private String storeMarker(String segment) {
-        return storeMarkers(List.of(segment)).getFirst();
-    }
-
-    /** Stores random text in the children {@code segments} of the root, in one write, and returns the texts. */
-    private List<String> storeMarkers(List<String> segments) {
-        List<String> texts = new ArrayList<>();
-        List<Mutation> puts = new ArrayList<>();
-        for (String segment : segments) {
-            texts.add(Padding.drawText(random, TEXT_LENGTH));
-            puts.add(Mutation.put(root.getCoordinate() + "/" + segment, "\"" + texts.getLast() + "\""));
-        }
-        client.writeUntilApplied(root, () -> puts);
-        return texts;
+        String text = Padding.drawText(random, TEXT_LENGTH);
+        client.writeUntilApplied(
+                root, () -> List.of(Mutation.put(root.getCoordinate() + "/" + segment, "\"" + text + "\"")));
+        return text;
     }
 
     private void damageMarkers(StoreFiles files, List<String> nodeIds, List<String> markers) {

@@ -92,8 +92,7 @@ class SimulationTest {
     @Test
     void seedsGiveTheSameTracesInAnotherJvm() throws IOException, InterruptedException {
         Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.coordinatorArc"), "bin", "java")
-                                .toString(),
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-cp",
                         System.getProperty("java.class.path"),
                         SimulatorCommand.class.getName(),
