@@ -62,7 +62,6 @@ final class CursorCodec {
 
     private static ArcstoreException createError() {
         return new ArcstoreException(
-                ErrorCode.INVALID_REQUEST,
-                "cursor is malformed, or belongs to another coordinate, path or placement operation");
+                ErrorCode.INVALID_REQUEST, "cursor is malformed, or belongs to another coordinate, path or order");
     }
 }

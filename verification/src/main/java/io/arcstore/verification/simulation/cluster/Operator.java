@@ -98,7 +98,7 @@ public final class Operator {
                 && progress.pendingArcIds().isEmpty();
     }
 
-    /** Requests a move. Like each placement operation, it yields the epoch that has the placement operation, and the arc carries it out afterwards. */
+    /** Requests a move. Like each placement operation, it yields the epoch that has it, and the arc carries it out afterwards. */
     public Reply<Long> requestMove(long arcId, List<String> targetOwners) {
         return commitPlacementOperation(
                 "move arc " + arcId + " to " + targetOwners,
@@ -186,8 +186,7 @@ public final class Operator {
             }
             if (events.getNanos() >= deadlineNanos) {
                 reply.fail(new ArcstoreException(
-                        ErrorCode.OUTCOME_UNKNOWN,
-                        "no controller confirmed the placement operation to " + description));
+                        ErrorCode.OUTCOME_UNKNOWN, "no controller confirmed the operation to " + description));
                 return;
             }
             String leaderId = cluster.getInspector().findLeader(Arc.CONTROLLER_ID);
