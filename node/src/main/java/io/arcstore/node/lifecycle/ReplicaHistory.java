@@ -67,6 +67,14 @@ final class ReplicaHistory {
     }
 
     void replaySummary(ReplicaSummary summary) {
+        SplitOrigin origin = summary.descriptor().origin();
+        if (origin != null
+                && findStartPosition() == null
+                && log.getBaseIndex() > origin.position().index()) {
+            // Without the creation record, the replay has dropped entries that this child needs. The checkpoint that
+            // deleted that record repeats them.
+            connectLogTo(origin.position());
+        }
         descriptor = summary.descriptor();
         replayHardState(summary.hardState());
         listedEnd = summary.logEnd();
@@ -78,8 +86,7 @@ final class ReplicaHistory {
 
     /** Makes the log continue from {@code start}. Entries that do not connect to it are lost. */
     void alignLog(LogPosition start) {
-        expectedEnd = LogPosition.max(expectedEnd, log.getEnd());
-        log.alignToState(start.index(), start.term());
+        connectLogTo(start);
         LogPosition knownEnd = computeKnownEnd();
         log.setLostEnd(knownEnd.isAfter(log.getEnd()) ? knownEnd : LogPosition.NONE);
     }
@@ -97,6 +104,11 @@ final class ReplicaHistory {
     /** Returns the logged incarnation id, unless that incarnation has lost something. */
     long getIntactIncarnationId() {
         return isUnverified || expectedEnd.isAfter(log.getEnd()) ? NO_INCARNATION : incarnationId;
+    }
+
+    private void connectLogTo(LogPosition start) {
+        expectedEnd = LogPosition.max(expectedEnd, log.getEnd());
+        log.alignToState(start.index(), start.term());
     }
 
     private LogPosition computeKnownEnd() {

@@ -60,6 +60,7 @@ class ExhaustiveRecoveryTest {
                 "WRITE",
                 "SPLIT WRITE_CHILD SYNC_LOG",
                 "SPLIT WRITE_CHILD SYNC_LOG RESTART",
+                "SPLIT SPLIT_CHILD SYNC_LOG RESTART",
                 "SPLIT WRITE_CHILD MOVE_AWAY CHECKPOINT SYNC_LOG",
                 "WRITE MOVE_AWAY FLUSH_STORE VOTE"
             })
