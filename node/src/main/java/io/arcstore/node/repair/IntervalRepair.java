@@ -14,6 +14,7 @@ import io.arcstore.node.topology.ControllerStore;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse.IntervalContents;
 import io.arcstore.protocol.Request;
+import io.arcstore.raft.PeerState;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,10 +66,15 @@ final class IntervalRepair {
         } else if (context.peers().getState(sourceId).isReachable()) {
             requestIntervals(sourceId, extent.start());
         } else {
-            Member member = context.topology().get().findMember(sourceId);
-            hasEverySourceAnswered &= member == null || member.isLeaving();
+            hasEverySourceAnswered &= isRemoved(sourceId);
             askNextSource();
         }
+    }
+
+    /** A leaving node keeps its copy until the arc has moved, so a short outage of it proves no loss. */
+    private boolean isRemoved(String nodeId) {
+        Member member = context.topology().get().findMember(nodeId);
+        return member == null || (member.isLeaving() && context.peers().getState(nodeId) == PeerState.DEMOTABLE);
     }
 
     private void requestIntervals(String sourceId, Position start) {

@@ -9,6 +9,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
@@ -101,11 +102,15 @@ class DamageTest extends Scenario {
         assertThat(client.awaitJson(getOrder(4))).isEqualTo(NEW_VALUE);
     }
 
-    @Test
-    void lossIsNotAcceptedWhileAnOwnerIsUnreachable() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossIsNotAcceptedWhileAnOwnerIsUnreachable(boolean isLeaving) {
         cluster.getNode("n3").kill();
         damageOrders("n1", 3, 5);
         damageOrders("n2", 3, 5);
+        if (isLeaving) {
+            removeOwner("n3");
+        }
         assertThat(awaitErrorCode(client.get(getOrder(3)))).isEqualTo(ErrorCode.UNAVAILABLE);
 
         callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
@@ -113,6 +118,20 @@ class DamageTest extends Scenario {
         awaitRepair();
 
         assertThat(client.awaitJson(getOrder(3))).isEqualTo(createValue(3));
+    }
+
+    @Test
+    void lossIsAcceptedWithoutARemovedOwnerThatStaysUnreachable() {
+        cluster.getNode("n3").kill();
+        damageOrders("n1", 20, 30);
+        damageOrders("n2", 20, 30);
+        removeOwner("n3");
+        cluster.runFor(DEMOTION_NANOS);
+        assertThat(awaitErrorCode(client.get(getOrder(20)))).isEqualTo(ErrorCode.DATA_DAMAGED);
+
+        callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+
+        assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
     }
 
     /** The leader logs a patch of three documents as it is, so every replica reads them. */
@@ -295,6 +314,12 @@ class DamageTest extends Scenario {
 
     private void damageOrders(String nodeId, int startIndex, int endIndex) {
         getStore(nodeId).injectDamage(0, new Interval(getPosition(startIndex), getPosition(endIndex)));
+    }
+
+    private void removeOwner(String nodeId) {
+        operator.changeMembers(new ControllerRequest.RemoveNodes(List.of(nodeId)))
+                .awaitValue()
+                .requireType(Response.class);
     }
 
     private void overwriteOrder(String nodeId, int index, String json) {
