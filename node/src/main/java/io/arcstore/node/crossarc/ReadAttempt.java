@@ -52,6 +52,9 @@ final class ReadAttempt {
     private final Map<Arc, Long> lastVersions = new LinkedHashMap<>();
     private final Map<PartitionInterval, Long> sealIndexes = new LinkedHashMap<>();
     private final Set<String> nodes = new LinkedHashSet<>();
+    /** The partitions that may have paused their commits until the validation. */
+    private final Set<Arc> pausedPartitions = new LinkedHashSet<>();
+
     private long receivedBytes;
     private int pendingCheckCount;
     private boolean hasStaleSeal;
@@ -158,6 +161,7 @@ final class ReadAttempt {
     }
 
     private void startValidation() {
+        pausedPartitions.clear();
         pendingCheckCount = sealIndexes.isEmpty() ? 1 : 2;
         Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
         lastVersions.keySet().forEach(partition -> readers.put(partition, List.of()));
@@ -191,7 +195,32 @@ final class ReadAttempt {
 
     private void reportConflict(String message) {
         context.counters().increment(Counter.CROSS_ARC_READ_CONFLICTS);
-        callback.accept(Response.ErrorResponse.of(ErrorCode.STALE_EPOCH, message));
+        abortAttempt(Response.ErrorResponse.of(ErrorCode.STALE_EPOCH, message));
+    }
+
+    /** Ends the commit pauses, which would otherwise last as long as any later attempt has asked for. */
+    private void abortAttempt(Response error) {
+        List<PartitionRequest> releases = pausedPartitions.stream()
+                .map(partition -> createPartitionRead(partition, List.of(), ScanLimit.FULL_REPLY, 0))
+                .toList();
+        router.callPartitions(root, releases, _ -> {});
+        callback.accept(error);
+    }
+
+    private PartitionRequest createPartitionRead(
+            Arc partition, List<Scan> scans, ScanLimit limit, long requestedPauseNanos) {
+        return isSinglePartition
+                ? new PartitionRequest.ReadSinglePartition(
+                        partition.id(), partition.extent(), root, scans, limit.stopBytes(), limit.maxBytes())
+                : new PartitionRequest.ReadPartition(
+                        partition.id(),
+                        partition.extent(),
+                        root,
+                        scans,
+                        commitPauseId,
+                        requestedPauseNanos,
+                        limit.stopBytes(),
+                        limit.maxBytes());
     }
 
     private void readPartitions(
@@ -201,26 +230,12 @@ final class ReadAttempt {
             List<Scan> scans = partitionMergers.stream()
                     .map(merger -> merger.clipScan(partition))
                     .toList();
-            requests.add(
-                    isSinglePartition
-                            ? new PartitionRequest.ReadSinglePartition(
-                                    partition.id(),
-                                    partition.extent(),
-                                    root,
-                                    scans,
-                                    limit.stopBytes(),
-                                    limit.maxBytes())
-                            : new PartitionRequest.ReadPartition(
-                                    partition.id(),
-                                    partition.extent(),
-                                    root,
-                                    scans,
-                                    commitPauseId,
-                                    requestedPauseNanos,
-                                    limit.stopBytes(),
-                                    limit.maxBytes()));
+            requests.add(createPartitionRead(partition, scans, limit, requestedPauseNanos));
         });
         router.callPartitions(root, requests, responses -> {
+            if (requestedPauseNanos > 0 && !isSinglePartition) {
+                pausedPartitions.addAll(readers.keySet());
+            }
             Iterator<Response> iterator = responses.iterator();
             for (Map.Entry<Arc, List<ScanMerger>> entry : readers.entrySet()) {
                 if (!acceptResponse(entry.getKey(), entry.getValue(), iterator.next())) {
@@ -234,7 +249,7 @@ final class ReadAttempt {
     /** Returns false if the response has ended the attempt. */
     private boolean acceptResponse(Arc partition, List<ScanMerger> partitionMergers, Response response) {
         if (!(response instanceof Response.PartitionResult result)) {
-            callback.accept(response);
+            abortAttempt(response);
             return false;
         }
         if (lastVersions.computeIfAbsent(partition, ignored -> result.lastVersion()) != result.lastVersion()) {

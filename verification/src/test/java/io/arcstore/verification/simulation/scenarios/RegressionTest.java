@@ -9,6 +9,7 @@ import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
@@ -185,6 +186,21 @@ class RegressionTest extends Scenario {
         assertThat(awaitErrorCode(client.get(PROFILE)))
                 .as("the error of the child arc")
                 .isNull();
+    }
+
+    @Test
+    void crossArcReadThatOutgrowsItsReservationLeavesNoCommitPause() {
+        splitBefore(PROFILE);
+        client.put(PROFILE, "\"" + "x".repeat(3 << 20) + "\"").awaitValue();
+        checker.awaitIdle();
+
+        client.read(List.of(SubringQuery.ofDocument(BILLING), SubringQuery.ofDocument(PROFILE)))
+                .awaitValue();
+        Reply<Long> write = client.put(BILLING, NEW_VALUE);
+        // The last attempt of the read has asked for a pause of 128 ms.
+        cluster.runFor(50 * MILLISECOND);
+
+        assertThat(write.isDone()).as("the write has committed").isTrue();
     }
 
     @Test
