@@ -12,6 +12,7 @@ import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftLog;
+import io.arcstore.raft.Voter;
 import org.jspecify.annotations.Nullable;
 
 /** The identity, the hard state and the entries of one replica. All of its records reach the shared log through here. */
@@ -27,6 +28,9 @@ public final class DurableReplica {
     final long recoveredCommitIndex;
 
     ReplicaState state;
+
+    /** The incarnation of the previous process, if this one has recovered all that it logged. */
+    long predecessorId = ReplicaHistory.NO_INCARNATION;
 
     DurableReplica(
             ReplicaDescriptor descriptor, long incarnationId, RaftLog log, ReplicaState state, SharedLog sharedLog) {
@@ -77,14 +81,21 @@ public final class DurableReplica {
         return log.getLostEnd().isAfter(LogPosition.NONE);
     }
 
-    /** Records that this incarnation has applied its admission, which follows every committed entry that it had lost. */
-    public void clearLostEntries() {
-        log.setLostEnd(LogPosition.NONE);
-        sharedLog.append(getHardState());
+    /**
+     * Ends a loss once the {@code applied} membership has the admission of this replica, which follows every committed entry that it
+     * had lost. That of the predecessor counts too, since it may have crashed before this record was durable.
+     */
+    public void clearLostEntriesIfAdmitted(String nodeId, Membership applied) {
+        if (hasLostEntries()
+                && (applied.hasVoter(new Voter(nodeId, incarnationId))
+                        || (predecessorId != ReplicaHistory.NO_INCARNATION
+                                && applied.hasVoter(new Voter(nodeId, predecessorId))))) {
+            log.setLostEnd(LogPosition.NONE);
+            sharedLog.append(getHardState());
+        }
     }
 
-    @Nullable
-    SplitOrigin findOrigin() {
+    public @Nullable SplitOrigin findOrigin() {
         return descriptor.origin();
     }
 

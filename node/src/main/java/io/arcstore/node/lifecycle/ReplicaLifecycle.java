@@ -79,16 +79,18 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
                 Recovery.recoverReplicas(storedPositions, log, maxEntryBytes);
         Verification verification = clusterId == null ? Verification.UNKNOWN : log.attachRestartMemory(clusterId);
         recoveredReplicas.forEach((arcId, recovered) -> {
-            if (isOnlyCopy && verification == Verification.TRUNCATED) {
-                recovered.log().setLostEnd(LogPosition.UNBOUNDED);
-            }
             long incarnationId =
                     verification == Verification.CURRENT && recovered.incarnationId() != ReplicaHistory.NO_INCARNATION
                             ? recovered.incarnationId()
                             : host.createIncarnationId();
-            replicas.put(
-                    arcId,
-                    new DurableReplica(recovered.descriptor(), incarnationId, recovered.log(), recovered.state(), log));
+            DurableReplica replica =
+                    new DurableReplica(recovered.descriptor(), incarnationId, recovered.log(), recovered.state(), log);
+            if (isOnlyCopy && verification == Verification.TRUNCATED) {
+                recovered.log().setLostEnd(LogPosition.UNBOUNDED);
+            } else {
+                replica.predecessorId = recovered.incarnationId();
+            }
+            replicas.put(arcId, replica);
             lastGeneration =
                     Math.max(lastGeneration, recovered.descriptor().id().generation());
         });

@@ -308,7 +308,7 @@ public final class ArcReplica {
         return isApplied() || (machine != null && machine.getDamage().isSuspended());
     }
 
-    DurableReplica getDurable() {
+    public DurableReplica getDurable() {
         return durable;
     }
 
@@ -337,9 +337,7 @@ public final class ArcReplica {
             applier.applyCommitted();
         }
         if (machine != null) {
-            if (durable.hasLostEntries() && machine.getMembership().hasVoter(raft.getSelf())) {
-                durable.clearLostEntries();
-            }
+            durable.clearLostEntriesIfAdmitted(context.nodeId(), machine.getMembership());
             proposePlacementOperation(machine);
             raft.compactLog(machine.getAppliedIndex(), false);
         }

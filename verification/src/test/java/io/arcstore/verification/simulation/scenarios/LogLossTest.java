@@ -64,6 +64,34 @@ class LogLossTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
 
+    @Test
+    void admissionInTheStoreEndsALossThatTheLogStillRecords() {
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        checker.awaitIdle();
+        MessageHold appends = holdMessagesTo("n2", RaftMessage.Append.class);
+        restartNodes(List.of("n2"), () -> loseLastLogRecord("n2"));
+        cluster.runFor(200 * MILLISECOND);
+        getDisk("n2").setLogHung(true);
+        appends.release();
+        cluster.waitUntil("n2 has applied its admission", () -> inspector.isRecovered("n2"));
+        // The store buffers its writes for a second.
+        cluster.runFor(2 * SECOND);
+        getDisk("n2").getStore().flush(() -> {});
+        cluster.runFor(200 * MILLISECOND);
+
+        getDisk("n2").dropAllUnsyncedWritesOnCrash();
+        restartNodes(OWNERS, () -> loseLastLogRecord("n1"));
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    /** No listing follows that record, so the node knows no bound of its loss. */
+    private void loseLastLogRecord(String nodeId) {
+        SimulatedNode node = cluster.getNode(nodeId);
+        DiskImage image = node.copyDisk();
+        node.restoreDisk(image.withLostLogRecords(image.getLogRecordCount() - 1, image.getLogRecordCount()));
+    }
+
     /** Writes the profile, and restarts the owners with the records of that write damaged on {@code damagedIds}. */
     private void loseWrite(List<String> damagedIds, boolean isLastDiskEmpty) {
         Map<String, Integer> startIndexes = countLogRecords();
