@@ -5,6 +5,7 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.Node;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.wal.WalRecord.SplitOrigin;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftLog;
@@ -29,7 +30,9 @@ final class DurabilityMonitor {
     private static final class Promise {
         long index;
         long term;
-        boolean hasRequestedSnapshot;
+
+        /** The highest index of a snapshot that was sent to the node. */
+        long snapshotIndex;
 
         /** A topology before this epoch does not release the node from the promise. */
         long epoch;
@@ -56,9 +59,10 @@ final class DurabilityMonitor {
             }
         } else if (envelope.message() instanceof PeerMessage.SnapshotRequest request) {
             // The snapshot replaces the entries, and a crash may come between their deletion and its installation.
-            Promise promise = getPromise(envelope.senderId(), request.arcId());
-            promise.index = 0;
-            promise.hasRequestedSnapshot = true;
+            getPromise(envelope.senderId(), request.arcId()).index = 0;
+        } else if (envelope.message() instanceof PeerMessage.SnapshotChunk chunk) {
+            Promise promise = getPromise(envelope.receiverId(), chunk.arcId());
+            promise.snapshotIndex = Math.max(promise.snapshotIndex, chunk.snapshotIndex());
         }
     }
 
@@ -68,8 +72,9 @@ final class DurabilityMonitor {
         // A damaged parent that is repaired past an unreplayed split cannot recreate its children. They must report the
         // loss.
         boolean hasDamage = cluster.getEnvironment().coverage().getCount("fault_damaged_interval") > 0;
-        long reportedIndex =
-                hasDamage || promise.hasRequestedSnapshot ? log.getLostEnd().index() : 0;
+        long reportedIndex = hasDamage || promise.index < promise.snapshotIndex
+                ? log.getLostEnd().index()
+                : 0;
         if (Math.max(log.getLastIndex(), reportedIndex) < promise.index) {
             throw new AssertionError(nodeId + " has lost the acknowledged entry " + promise.index + " of arc "
                     + replica.getArcId() + "; its log ends at " + log.getLastIndex());
@@ -84,8 +89,9 @@ final class DurabilityMonitor {
         } else if (message instanceof RaftMessage.VoteReply reply
                 && reply.isGranted()
                 && voteRounds.contains(reply.round())) {
-            // A term near that of the last entry may come from an unsynced split. Every candidate has that term.
-            if (reply.term() - log.getLastTerm() > MAX_UNSTORED_TERMS) {
+            // A child starts in the term of its split, which may be unsynced. Every candidate has that term.
+            SplitOrigin origin = replica.getDurable().findOrigin();
+            if (origin == null || reply.term() - origin.position().term() > MAX_UNSTORED_TERMS) {
                 promise.term = reply.term();
             }
         } else if (message instanceof RaftMessage.AppendAccepted accepted
