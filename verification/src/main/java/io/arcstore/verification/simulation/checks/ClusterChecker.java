@@ -36,7 +36,7 @@ public final class ClusterChecker {
         cluster.getNetwork().addObserver(durabilityMonitor::observeMessage);
         cluster.getNetwork().setTopologyObserver(durabilityMonitor::observeTopology);
         WriteMonitor writeMonitor = new WriteMonitor(cluster);
-        cluster.getNetwork().setCallObserver(writeMonitor::observeCall);
+        cluster.getNetwork().addCallObserver(writeMonitor::observeCall);
         writeMonitor.pollFences();
         return checker;
     }
@@ -67,6 +67,7 @@ public final class ClusterChecker {
     /** {@code partialQueries} select, once each, the documents of further roots that do not fit in one reply. */
     public void checkDocuments(List<String> roots, List<SubringQuery> partialQueries) {
         SimulatedClient client = cluster.createClient();
+        LocalityCheck localityCheck = LocalityCheck.attachTo(cluster);
         List<Document> expected = new ArrayList<>();
         partialQueries.forEach(query -> expected.addAll(readDocuments(client, query)));
         for (String root : roots) {
@@ -74,7 +75,7 @@ public final class ClusterChecker {
                     SubringQuery.ofDescendants(root, Limits.MAX_COORDINATE_SEGMENTS, MAX_ROOT_DOCUMENTS, false);
             expected.addAll(readDocuments(client, query));
             cluster.runFor(20 * MILLISECOND);
-            LocalityCheck.checkRead(cluster, client, query);
+            localityCheck.checkRead(client, query);
         }
         expected.sort(Comparator.comparing(document -> document.stored().position()));
         List<Document> exported = client.awaitExport();

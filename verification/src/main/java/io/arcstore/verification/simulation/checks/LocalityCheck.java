@@ -4,27 +4,63 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.CounterValue;
+import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Checks by the request counters of the nodes that a read contacts only the owners of its root (P3). */
 final class LocalityCheck {
     private static final List<String> READ_COUNTERS = List.of("reads", "read_confirmations");
 
-    private LocalityCheck() {}
+    private record CallKey(String callerId, long callId) {}
+
+    private final SimulatedCluster cluster;
+    private final Set<CallKey> pendingPartitionReads = new HashSet<>();
+    private int pendingRequestCount;
+
+    private LocalityCheck(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Starts to track the reads in progress. No fault may be active until the last {@link #checkRead}. */
+    static LocalityCheck attachTo(SimulatedCluster cluster) {
+        LocalityCheck check = new LocalityCheck(cluster);
+        cluster.getNetwork().addObserver(check::observeMessage);
+        cluster.getNetwork().addCallObserver(_ -> {
+            check.pendingRequestCount++;
+            return _ -> check.pendingRequestCount--;
+        });
+        return check;
+    }
+
+    private void observeMessage(Envelope envelope) {
+        if (envelope.message() instanceof PeerMessage.Call call
+                && call.request() instanceof PartitionRequest.ReadPartition) {
+            pendingPartitionReads.add(new CallKey(envelope.senderId(), call.callId()));
+        } else if (envelope.message() instanceof PeerMessage.CallReply reply) {
+            pendingPartitionReads.remove(new CallKey(envelope.receiverId(), reply.callId()));
+        }
+    }
 
     /** {@code client} has read {@code query} before, and is the only source of load. */
-    static void checkRead(SimulatedCluster cluster, SimulatedClient client, SubringQuery query) {
+    void checkRead(SimulatedClient client, SubringQuery query) {
+        cluster.waitUntil(
+                "the hedged attempts of earlier reads have ended",
+                () -> pendingRequestCount == 0 && pendingPartitionReads.isEmpty());
         Topology topology = cluster.getTopology();
         client.getProcess().getRouter().adoptTopology(topology);
-        Map<String, Long> countsBefore = countReads(cluster);
+        Map<String, Long> countsBefore = countReads();
         client.read(List.of(query)).awaitValue();
-        Map<String, Long> changedCounts = countReads(cluster);
+        Map<String, Long> changedCounts = countReads();
         changedCounts.entrySet().removeAll(countsBefore.entrySet());
         if (cluster.getTopology().getEpoch() != topology.getEpoch()
                 || topology.getPlacements().stream().anyMatch(Placement::isChanging)) {
@@ -43,7 +79,7 @@ final class LocalityCheck {
         }
     }
 
-    private static Map<String, Long> countReads(SimulatedCluster cluster) {
+    private Map<String, Long> countReads() {
         Map<String, Long> counts = new TreeMap<>();
         for (SimulatedNode node : cluster.getNodes()) {
             if (node.isRunning()) {

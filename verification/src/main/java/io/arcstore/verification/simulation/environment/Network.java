@@ -45,8 +45,9 @@ public final class Network {
     }
 
     /** Shows {@code observer} each client request as a node handles it, and the consumer that it returns the response. */
-    public void setCallObserver(Function<Request, Consumer<Response>> observer) {
-        callObserver = observer;
+    public void addCallObserver(Function<Request, Consumer<Response>> observer) {
+        Function<Request, Consumer<Response>> previous = callObserver;
+        callObserver = request -> previous.apply(request).andThen(observer.apply(request));
     }
 
     /** Calls {@code observer} with a node id and each topology that the node loads or adopts. */
