@@ -65,7 +65,7 @@ final class LeadershipTransfer {
     private @Nullable String findTarget() {
         Membership membership = replica.getMembership();
         String preferredId = replica.getTargetConfiguration().preferredLeader();
-        boolean mustLeave = !replica.host.canLead() || !membership.getNodeIds().contains(replica.self.nodeId());
+        boolean mustLeave = !replica.host.canLead() || !membership.hasNode(replica.self.nodeId());
         boolean isPreferredReady = preferredId != null
                 && !preferredId.equals(replica.self.nodeId())
                 && replica.host.getPeerState(preferredId) == PeerState.STABLE;

@@ -35,6 +35,16 @@ public record Membership(long epoch, List<Voter> voters, List<Voter> outgoing) {
                 .toList();
     }
 
+    /** Returns whether {@link #getNodeIds} contains {@code nodeId}, without building that list. */
+    boolean hasNode(String nodeId) {
+        for (int index = 0; index < getVoterCount(); index++) {
+            if (getVoter(index).nodeId().equals(nodeId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean hasVoter(Voter voter) {
         return voters.contains(voter) || outgoing.contains(voter);
     }
