@@ -22,6 +22,8 @@ public final class Checkpointer {
     /** A replay needs about 30 bytes of heap for each entry, even if it leaves the command on disk. */
     private static final long MAX_ENTRY_COUNT = 1 << 19;
 
+    private static final double MAX_WRITE_AMPLIFICATION = 1.5;
+
     private static final long IDLE_PURGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long MAX_PURGE_DELAY_NANOS =
             Math.min(TimeUnit.MINUTES.toNanos(10), ErasureDeadline.DURATION.toNanos() / 4);
@@ -43,9 +45,13 @@ public final class Checkpointer {
     private final Consumer<Runnable> storeFlusher;
     private final Source source;
     private final LongSupplier nanoClock;
-    private final long checkpointBytes;
+    private final long maxRecordBytes;
+
+    /** Includes padding and parity, which would otherwise shrink each flush of the store; see journal/page-path.md. */
+    private final long maxWrittenBytes;
 
     private boolean isInProgress;
+    private long recordBytesAtCheckpoint;
     private long writtenBytesAtCheckpoint;
     private long entryCountAtCheckpoint;
     private long observedEntryCount;
@@ -69,7 +75,9 @@ public final class Checkpointer {
         this.storeFlusher = storeFlusher;
         this.source = source;
         this.nanoClock = nanoClock;
-        this.checkpointBytes = Math.min(checkpointBytes, logStore.getMaxCheckpointBytes());
+        this.maxRecordBytes = checkpointBytes;
+        this.maxWrittenBytes =
+                Math.min((long) (MAX_WRITE_AMPLIFICATION * (double) checkpointBytes), logStore.getMaxCheckpointBytes());
     }
 
     /** Starts a checkpoint if one is due, and returns whether it did. */
@@ -84,7 +92,8 @@ public final class Checkpointer {
         boolean isPurgeDue = needsPurge
                 && (nowNanos - lastEntryNanos >= IDLE_PURGE_DELAY_NANOS
                         || nowNanos - needsPurgeSinceNanos >= MAX_PURGE_DELAY_NANOS);
-        boolean isLarge = logStore.getWrittenBytes() - writtenBytesAtCheckpoint >= checkpointBytes
+        boolean isLarge = log.getDurableRecordBytes() - recordBytesAtCheckpoint >= maxRecordBytes
+                || logStore.getWrittenBytes() - writtenBytesAtCheckpoint >= maxWrittenBytes
                 || log.getEntryCount() - entryCountAtCheckpoint >= MAX_ENTRY_COUNT;
         boolean isStarting = (isPurgeDue || isLarge) && prepareStart();
         if (isStarting) {
@@ -121,6 +130,7 @@ public final class Checkpointer {
         source.appendCheckpoint(maxRetainedBytes);
         entryCountAtCheckpoint = log.getEntryCount();
         log.runWhenDurable(() -> {
+            recordBytesAtCheckpoint = log.getDurableRecordBytes();
             writtenBytesAtCheckpoint = logStore.getWrittenBytes();
             storeFlusher.accept(() -> logStore.deleteBefore(marker, () -> isInProgress = false));
         });

@@ -37,6 +37,7 @@ public final class SharedLog {
     private final List<String> damageDescriptions = new ArrayList<>();
     private List<ByteBuf> records = new ArrayList<>();
     private List<Runnable> callbacks = new ArrayList<>();
+    private long replayedBytes;
     private long appendedBytes;
     private long syncedBytes;
     private long entryCount;
@@ -89,6 +90,7 @@ public final class SharedLog {
         logStore.replay(new LogStore.ReplayListener() {
             @Override
             public void onRecord(long address, byte[] bytes) {
+                replayedBytes += bytes.length;
                 WalRecord record = WalCodec.decode(bytes);
                 if (record instanceof AppendEnded ended) {
                     lastReplayedAppend = ended;
@@ -170,6 +172,11 @@ public final class SharedLog {
      */
     public boolean isOverCapacity() {
         return appendedBytes - syncedBytes > maxUnsyncedBytes;
+    }
+
+    /** Returns the size of the records that were replayed or synced. */
+    long getDurableRecordBytes() {
+        return replayedBytes + syncedBytes;
     }
 
     public long getMaxUnsyncedBytes() {

@@ -1,0 +1,122 @@
+package io.arcstore.node.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.protocol.DiskSpace;
+import io.arcstore.storage.api.LogStore;
+import io.arcstore.storage.api.RestartMemory;
+import io.netty.buffer.ByteBuf;
+import java.nio.LongBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CheckpointerTest {
+    private static final long CHECKPOINT_BYTES = 60_000;
+    private static final long MAX_APPEND_BYTES = 200;
+
+    @Test
+    void moderatePaddingDoesNotShortenTheInterval() {
+        PaddedLogStore store = new PaddedLogStore(1.25, Long.MAX_VALUE);
+        appendUntilCheckpoint(store);
+        assertThat(store.recordBytes).isBetween(CHECKPOINT_BYTES, CHECKPOINT_BYTES + MAX_APPEND_BYTES);
+    }
+
+    @Test
+    void heavyPaddingAddsAtMostHalfOfTheInterval() {
+        PaddedLogStore store = new PaddedLogStore(4, Long.MAX_VALUE);
+        appendUntilCheckpoint(store);
+        assertThat(store.getWrittenBytes()).isBetween(90_000L, 90_000 + MAX_APPEND_BYTES);
+    }
+
+    @Test
+    void limitOfASmallDiskIncludesPadding() {
+        PaddedLogStore store = new PaddedLogStore(1.25, 20_000);
+        appendUntilCheckpoint(store);
+        assertThat(store.getWrittenBytes()).isBetween(20_000L, 20_000 + MAX_APPEND_BYTES);
+    }
+
+    private static void appendUntilCheckpoint(PaddedLogStore store) {
+        SharedLog log = new SharedLog(store, store, 1, () -> 0, () -> {}, Long.MAX_VALUE);
+        Checkpointer checkpointer = new Checkpointer(log, store, Runnable::run, store, () -> 0, CHECKPOINT_BYTES);
+        while (store.recordBytes < 2 * CHECKPOINT_BYTES && !checkpointer.runMaintenance()) {
+            log.runWhenDurable(() -> {});
+            log.flush();
+        }
+    }
+
+    /** The log of a node without replicas. It only counts bytes, and syncs at once. */
+    private static final class PaddedLogStore implements LogStore, RestartMemory, Checkpointer.Source {
+        private final double writeAmplification;
+        private final long maxCheckpointBytes;
+        private long recordBytes;
+
+        PaddedLogStore(double writeAmplification, long maxCheckpointBytes) {
+            this.writeAmplification = writeAmplification;
+            this.maxCheckpointBytes = maxCheckpointBytes;
+        }
+
+        @Override
+        public void append(List<ByteBuf> records, Runnable onDurable) {
+            records.forEach(record -> recordBytes += record.readableBytes());
+            onDurable.run();
+        }
+
+        @Override
+        public long getWrittenBytes() {
+            return (long) (writeAmplification * (double) recordBytes);
+        }
+
+        @Override
+        public long getMaxCheckpointBytes() {
+            return maxCheckpointBytes;
+        }
+
+        @Override
+        public long createMarker(boolean isPurge) {
+            return 0;
+        }
+
+        @Override
+        public boolean prepareCheckpoint() {
+            return true;
+        }
+
+        @Override
+        public void appendCheckpoint(long maxRetainedBytes) {}
+
+        @Override
+        public void deleteBefore(long marker, Runnable onDeleted) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void replay(ReplayListener listener) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public byte[] readRecord(long address) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public LongBuffer mapTemporaryFile(int longCount) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public DiskSpace getDiskSpace() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Watermark takeWatermark(String clusterId) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void writeWatermark(long nonce, long sequence, long durableSequence) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
