@@ -172,3 +172,29 @@ The busiest loop, which leads the top seller, limits three nodes to about 100,00
 **A write** costs 108 µs against a goal of 101. In the write-only mix the loops took 53 µs, readers 19, batches and lookups 15, flushes and compactions 13 and the log 7, before
 the last change above. Its median is 3 to 4 ms: up to 2 ms of group commit, a sync and three polls. In that run 7 of 20 seconds had a p99 of 10 to 20 ms, with all three
 replicas flushing to one disk.
+
+## The cost of the bounds on memory, disk and damage
+
+Three alternating runs at 60,000 pages/s gave 26,645, 25,621 and 23,975 pages per CPU-second for 95c767b, and 23,805, 24,083 and 22,091 for 2039906.
+CPU time and page faults per thread, and the list of table files over time, showed two causes.
+
+- **The checkpoint interval counted padding and parity.** A sync of a few small writes ends in a half-empty block. A flush therefore wrote 75 to 84 MB instead of 95 to 108,
+  and compactions came sooner. The interval is again 256 MiB of records, and written bytes may be half as much again. That raises the log's worst case on a large disk by the same factor.
+- **glibc mapped every block above 128 KiB**, so each memtable block and each compilation faulted its memory in again. From 4g the threshold is 2 MiB, and an arena keeps up to 32 MiB at its top.
+
+Each row is one run of 60 s at 25,000 pages/s, with both builds on the same eight cores at once, on a machine with a load average of about 40. Times are for three nodes.
+
+| Change | Pages per CPU-second, without and with it | Evidence |
+|---|---|---|
+| The allocator's thresholds | 10,213; 10,295 | Page faults of the store's threads fell from 183,000 to 1,400. They and the compilers took 14.2 s instead of 16.1; compactions took 2.7 s more. |
+| The interval in record bytes | 9,772; 10,207 | Flushes took 2.2 s instead of 3.4. Compactions of 5.3 s moved beyond the end of the run, so the lasting gain is smaller. |
+| No list of node ids in each tick of a leader | Included in the previous row | 0.7% of the Java samples before |
+
+What remains is spread thinly. In one such pair before these changes, the event loops took 4% more than in 95c767b and the log 8% more, and the daily verification of files, which starts
+after 60 s, took 0.5% of the total.
+
+Wrong guesses and failures:
+
+- Full compactions never ran. A hit in the cache of roots costs what it did, and the disk monitor takes under 0.1%.
+- Transparent huge pages for compiled code and `malloc` showed no gain beyond the noise. All three trials ran three clusters at once and saturated their machines, so they prove little.
+- In both builds, some runs on a busy machine compact a whole store with only one or two files in level 0, for 2 to 3 s per node. We suspect `SpaceReclaimer`, and did not find the rule.
