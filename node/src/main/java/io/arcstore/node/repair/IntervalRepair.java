@@ -33,6 +33,9 @@ import java.util.concurrent.TimeUnit;
 final class IntervalRepair {
     static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A source that is behind may be suspended. These attempts give it the time to repair itself and catch up. */
+    private static final int LAGGING_SOURCE_ATTEMPTS = 3;
+
     private final NodeContext context;
     private final ArcReplica replica;
     private final ArcStateMachine machine;
@@ -44,7 +47,11 @@ final class IntervalRepair {
     /** The damaged positions that no source has supplied yet. */
     private final IntervalSet missing;
 
+    /** What to ask the next source for. A suspended replica also needs the older content of what a source has overwritten. */
+    private final IntervalSet needed;
+
     private boolean hasEverySourceAnswered = true;
+    private boolean hasLaggingSource;
     private long maxSourceIndex;
 
     IntervalRepair(
@@ -57,10 +64,11 @@ final class IntervalRepair {
         this.acceptsLoss = acceptsLoss;
         this.onComplete = onComplete;
         this.missing = IntervalSet.copyOf(machine.getDamage().findDamagedParts(extent));
+        this.needed = IntervalSet.copyOf(missing.toList());
     }
 
     void askNextSource() {
-        String sourceId = missing.isEmpty() ? null : sourceIds.poll();
+        String sourceId = needed.isEmpty() ? null : sourceIds.poll();
         if (sourceId == null) {
             finishAttempt();
         } else if (context.peers().getState(sourceId).isReachable()) {
@@ -78,7 +86,7 @@ final class IntervalRepair {
     }
 
     private void requestIntervals(String sourceId, Position start) {
-        List<Interval> intervals = missing.intersect(new Interval(start, extent.end())).stream()
+        List<Interval> intervals = needed.intersect(new Interval(start, extent.end())).stream()
                 .limit(IntervalSource.MAX_INTERVALS)
                 .toList();
         if (intervals.isEmpty() || !isCurrent()) {
@@ -109,11 +117,13 @@ final class IntervalRepair {
             return;
         }
         maxSourceIndex = Math.max(maxSourceIndex, contents.appliedIndex());
+        hasLaggingSource |= contents.appliedIndex() < machine.getAppliedIndex();
         contents.intervals().forEach(missing::remove);
         IntervalSet repaired = selectDamagedParts(contents.intervals());
         UnappliedWrites.collectIntervals(machine, replica.getRaft().getLog(), contents.appliedIndex())
                 .toList()
                 .forEach(repaired::remove);
+        (machine.getDamage().isSuspended() ? repaired.toList() : contents.intervals()).forEach(needed::remove);
         IntervalWriter.replaceIntervals(context, machine, repaired, contents.documents());
         context.store().runAfterWrites(onStored);
     }
@@ -130,6 +140,8 @@ final class IntervalRepair {
     private void finishAttempt() {
         IntervalSet lost = selectDamagedParts(missing.toList());
         if (lost.isEmpty() || !hasEverySourceAnswered || !isCurrent()) {
+            onComplete.run();
+        } else if (machine.getDamage().countFailedRepair() < LAGGING_SOURCE_ATTEMPTS && hasLaggingSource) {
             onComplete.run();
         } else if (acceptsLoss && machine.getAppliedIndex() >= maxSourceIndex) {
             // Every node also keeps the topology outside the arc of the controller.

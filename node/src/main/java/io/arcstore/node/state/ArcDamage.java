@@ -16,6 +16,7 @@ public final class ArcDamage {
     private @Nullable IntervalSet writtenIntervals;
 
     private boolean isUnrepairable;
+    private int failedRepairCount;
     private boolean isSuspended;
     private boolean hasDivergedState;
     private boolean isStoreBehind;
@@ -52,6 +53,11 @@ public final class ArcDamage {
 
     public void setStoreBehind(boolean isBehind) {
         isStoreBehind = isBehind;
+    }
+
+    /** Counts an attempt that found no intact copy, and returns their number since the last new damage. */
+    public int countFailedRepair() {
+        return ++failedRepairCount;
     }
 
     public void markUnrepairable() {
@@ -101,7 +107,10 @@ public final class ArcDamage {
         intervals.toList().forEach(added::remove);
         intervals = listed;
         writtenIntervals = null;
-        isUnrepairable &= added.isEmpty();
+        if (!added.isEmpty()) {
+            isUnrepairable = false;
+            failedRepairCount = 0;
+        }
         return !added.isEmpty();
     }
 }

@@ -160,6 +160,24 @@ class DamageTest extends Scenario {
     }
 
     @Test
+    void suspendedFollowersRepairEachOtherAndThenTheirLeader() {
+        damageOrders("n2", 0, 1);
+        damageOrders("n3", 1, 2);
+        MessageHold followerRepairs = holdMessages(
+                envelope -> !envelope.senderId().equals("n1") && hasCall(envelope, RepairRequest.ReadIntervals.class));
+        patchOrders(0, 1, 2).awaitValue();
+        cluster.runFor(2 * SECOND);
+        damageOrders("n1", 2, 3);
+
+        Reply<Page> read = client.get(getOrder(2));
+        cluster.runFor(SECOND / 4);
+        followerRepairs.release();
+
+        assertThat(awaitValues(read)).containsExactly("{\"value\":2,\"patched\":true}");
+        awaitRepair();
+    }
+
+    @Test
     void entryThatReadsALostDocumentHasNoOutcomeUntilTheLossIsAccepted() {
         OWNERS.forEach(nodeId -> damageOrders(nodeId, 20, 30));
 
