@@ -245,6 +245,12 @@ final class RouteTable {
             return;
         }
         route.updateDescriptor(placement.arc());
+        // At the end of a move, a hint can name the outgoing leader after the descriptor has dropped it.
+        if (route.leader != null
+                && !route.arc.owners().contains(route.leader)
+                && !placement.getInvolvedNodes().contains(route.leader)) {
+            route.setLeader(null);
+        }
         String preferredLeader = placement.preferredLeader();
         if (!preferredLeader.equals(route.preferredLeader) && route.arc.owners().contains(preferredLeader)) {
             route.preferredLeader = preferredLeader;

@@ -3,6 +3,7 @@ package io.arcstore.routing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
 import io.arcstore.protocol.Request;
@@ -35,6 +36,18 @@ class WriteOutcomeTest {
         fixture.startWrite(PUT);
         assertThat(fixture.takeRequest("n3").asWrite().id())
                 .isNotEqualTo(redirected.asWrite().id());
+    }
+
+    @Test
+    void newTopologyDropsAHintToAFormerOwner() {
+        Arc moved = Arc.createInitial(1, RouterFixture.ARC.extent(), List.of("n1", "n2", "n4"));
+        RouteTable table = new RouteTable(List.of());
+        table.adoptTopology(RouterFixture.createTopology(2, moved));
+        table.getRoute(moved).setLeader("n3");
+
+        table.adoptTopology(RouterFixture.createTopology(3, moved));
+
+        assertThat(table.getRoute(moved).leader).isNull();
     }
 
     @Test
