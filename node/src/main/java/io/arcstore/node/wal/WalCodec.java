@@ -23,7 +23,7 @@ public final class WalCodec {
         return CODEC.encodeShared(new Envelope(ENVELOPE_MARKER, record));
     }
 
-    static WalRecord decode(byte[] bytes) {
+    public static WalRecord decode(byte[] bytes) {
         if (bytes[0] == 0) {
             return CODEC.decode(bytes).content();
         }

@@ -26,6 +26,9 @@ final class DiskReplacer {
     private final Map<String, List<DiskImage>> copies = new HashMap<>();
     private final Set<String> damagedNodeIds = new LinkedHashSet<>();
 
+    /** The nodes whose log was ever damaged. A rollback can bring that damage back. */
+    private final Set<String> logLossNodeIds = new LinkedHashSet<>();
+
     DiskReplacer(SimulatedCluster cluster, RandomSource random) {
         this.cluster = cluster;
         this.random = random;
@@ -48,6 +51,7 @@ final class DiskReplacer {
             int recordCount = image.getLogRecordCount();
             if (recordCount > 0) {
                 cluster.getEnvironment().coverage().increment("logs_damaged");
+                logLossNodeIds.add(node.getId());
                 int startIndex = random.nextInt(recordCount);
                 node.restoreDisk(
                         image.withLostLogRecords(startIndex, random.drawBoundaryBiased(startIndex + 1, recordCount)));
@@ -80,8 +84,19 @@ final class DiskReplacer {
                 .anyMatch(replica -> replica != null && replica.findMachine() == null);
     }
 
+    /** A loss of log records returns at a crash until the hard state that ends it is durable. */
+    private boolean isRecovered(String nodeId) {
+        return cluster.getInspector().isRecovered(nodeId)
+                && !(logLossNodeIds.contains(nodeId)
+                        && cluster.getNode(nodeId)
+                                .getProcess()
+                                .getDisk()
+                                .getLog()
+                                .hasUnsyncedHardState());
+    }
+
     private void killAndChangeDisk(SimulatedNode node, Runnable change) {
-        damagedNodeIds.removeIf(cluster.getInspector()::isRecovered);
+        damagedNodeIds.removeIf(this::isRecovered);
         node.kill();
         int otherDamagedCount = damagedNodeIds.size() - (damagedNodeIds.contains(node.getId()) ? 1 : 0);
         if (otherDamagedCount < getReplicationFactor() / 2) {

@@ -1,5 +1,7 @@
 package io.arcstore.verification.simulation.environment;
 
+import io.arcstore.node.wal.WalCodec;
+import io.arcstore.node.wal.WalRecord;
 import io.arcstore.protocol.DiskSpace;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.LogStore.ReplayListener;
@@ -104,6 +106,13 @@ public final class SimulatedLogStore implements LogStore {
                 .skip(durableCount)
                 .mapToLong(record -> record.length)
                 .sum();
+    }
+
+    public boolean hasUnsyncedHardState() {
+        return records.stream()
+                .skip(durableCount)
+                .map(WalCodec::decode)
+                .anyMatch(WalRecord.HardStateChanged.class::isInstance);
     }
 
     List<byte[]> drawSurvivingRecords() {
