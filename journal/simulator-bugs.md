@@ -95,6 +95,37 @@ A second reading of the corrections for seeds 52 and 114 planted bugs in scratch
 The last two give no wrong answer, only needless unknown outcomes. The allowance for those trusts the node's own `STALE_FLOOR`.
 | 211339 | The search for a linearization used up its 2 million steps. With 30 million it finds one in the same history. | The simulator allows 30 million. An exhausted search still fails the seed. |
 
+## After damage was added to the faults
+
+Three runs, with fixes between them, failed 3 of 50,000 seeds, 10 of 100,000, and 3 of 100,000 (57320, 73042 and 98587).
+Each fix of the product has a test that fails without it.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 24744 | **A child arc lost acknowledged entries on one node.** A crash interrupted a log truncation after the child's creation record was gone, with its split not yet in the store. The replay took the child for an empty replica, compacted its entries, and then skipped the checkpoint's copies as compacted. | The listing that names the split restarts the log there. `ExhaustiveRecoveryTest` needed eight steps to reach this, and has a new starting point. |
+| 9688 | **`DATA_DAMAGED` although a copy existed.** A leaving owner was down for 0.6 s, and counted as having no copy. `--accept-loss` would have deleted the range. We had blamed this seed on splits. | It counts until it has been unreachable for 10 s. |
+| 19515 | **The same error for under a second.** Both followers were suspended behind the write of the damaged document, and one resumed a moment later. | With a lagging source, a loss takes three failed attempts. |
+| 14051 | Two suspended followers never asked each other for the documents that they needed. The leader had answered first, with newer and so useless ones. | A suspended replica asks on until it is repaired. |
+| 1934, 15742, 19175 | A cross-arc read that outgrew its reservation never ended its commit pauses, and its next attempt extended them to as much as 500 ms. Writes timed out without any fault. We had blamed the locality check for the last two seeds, where a follower's read waited for the paused commit. | An aborted attempt ends its pauses, at the cost of one more request per partition. |
+| 18100 | A replica with lost entries installed a snapshot that held its admission. A power loss dropped the record that ended the loss, and a second damaged log then stopped the arc. | The admission of the previous incarnation also ends a loss. |
+| 37226 | A coordinator kept a hint to the outgoing leader of a move for 26 epochs, and then sent a read there. | Each topology drops such hints. |
+
+Three parts of the simulator were wrong:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 6002 | The hedged attempt of an earlier read took 50 ms, and ran into the locality check. | The check waits until such attempts have ended. |
+| 29449, 75777, 77888 | The injector damaged a second log while the recovery of the first was only in memory. After a power loss a majority was damaged. | It waits for the sync of the hard state. |
+| By reading | `DurabilityMonitor` accepted a reported loss forever after one snapshot request, and any vote near the term of an unsynced entry. | It exempts only entries below a snapshot that was sent, and only the term of a split. |
+
+These failures are understood and not fixed:
+
+| Seeds | What happened |
+|---|---|
+| 65742, 81927; 57320 ends alike | A follower that is suspended at or before a logged split skips it, and drops its copy of the new arcs. The third owner lagged, and the leader was damaged before either had a snapshot. That range is lost. A state transfer would have to keep the children. |
+| 73042 | A node was rolled back to a copy from when it was the whole cluster. It continued that history, and did not yield when it met the other one. |
+| 98587 | An idle leader notices a paused peer up to 3.4 s late, but `MinorityOutage` allows 2 s before it reboots another owner. The arc then waits for the paused one. |
+
 ## How sensitive the seeds are
 
 Each planted bug was also run against seeds 1 to 1,000. The table has the first seed that failed.
