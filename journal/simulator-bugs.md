@@ -110,12 +110,13 @@ Each fix of the product has a test that fails without it.
 | 18100 | A replica with lost entries installed a snapshot that held its admission. A power loss dropped the record that ended the loss, and a second damaged log then stopped the arc. | The admission of the previous incarnation also ends a loss. |
 | 37226 | A coordinator kept a hint to the outgoing leader of a move for 26 epochs, and then sent a read there. | Each topology drops such hints. |
 
-Three parts of the simulator were wrong:
+Four parts of the simulator were wrong:
 
 | Seeds | Cause | Change |
 |---|---|---|
 | 6002 | The hedged attempt of an earlier read took 50 ms, and ran into the locality check. | The check waits until such attempts have ended. |
 | 29449, 75777, 77888 | The injector damaged a second log while the recovery of the first was only in memory. After a power loss a majority was damaged. | It waits for the sync of the hard state. |
+| 73042 | A node was rolled back to a copy from when it was the whole cluster. It found its history superseded, but the quarantine that follows is code of the server. | The simulator imitates that quarantine, for such a copy only. |
 | By reading | `DurabilityMonitor` accepted a reported loss forever after one snapshot request, and any vote near the term of an unsynced entry. | It exempts only entries below a snapshot that was sent, and only the term of a split. |
 
 These failures are understood and not fixed:
@@ -123,7 +124,6 @@ These failures are understood and not fixed:
 | Seeds | What happened |
 |---|---|
 | 65742, 81927; 57320 ends alike | A follower that is suspended at or before a logged split skips it, and drops its copy of the new arcs. The third owner lagged, and the leader was damaged before either had a snapshot. That range is lost. A state transfer would have to keep the children. |
-| 73042 | A node was rolled back to a copy from when it was the whole cluster. It continued that history, and did not yield when it met the other one. |
 | 98587 | An idle leader notices a paused peer up to 3.4 s late, but `MinorityOutage` allows 2 s before it reboots another owner. The arc then waits for the paused one. |
 
 ## How sensitive the seeds are

@@ -3,11 +3,13 @@ package io.arcstore.verification.simulation.cluster;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.simulation.environment.ClientProcess;
+import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.Environment;
 import io.arcstore.verification.simulation.environment.Network;
 import io.arcstore.verification.simulation.environment.NodeProcess;
@@ -179,7 +181,10 @@ public final class SimulatedCluster {
     }
 
     private void enableJoining(SimulatedNode node) {
-        node.setStartListener(process -> joinIfEmpty(node.getId(), process));
+        node.setStartListener(process -> {
+            joinIfEmpty(node.getId(), process);
+            process.getEndpoint().getHistoryGuard().setRivalListener(_ -> quarantineSingleNodeFork(node, process));
+        });
     }
 
     /** Does what the server does with an empty data directory: adopts the topology of a seed that lists the node. */
@@ -194,5 +199,19 @@ public final class SimulatedCluster {
             }
             joinIfEmpty(nodeId, process);
         });
+    }
+
+    /**
+     * A disk from when {@code node} was the only owner of the controller forks the history. This restarts the node empty, as the server
+     * does. Any other fork remains, and fails the run.
+     */
+    private static void quarantineSingleNodeFork(SimulatedNode node, NodeProcess process) {
+        Topology superseded = Objects.requireNonNull(process.getEndpoint().getTopology());
+        if (superseded.getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes().equals(List.of(node.getId()))) {
+            process.getLoop().execute(() -> {
+                node.restoreDisk(DiskImage.EMPTY);
+                node.start();
+            });
+        }
     }
 }
