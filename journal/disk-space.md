@@ -65,6 +65,10 @@ preceded the rule that a full disk stays full for 2 s.
 A program that takes every byte as soon as it is freed defeats any ballast. Reads and 108 deletes still succeeded, but freed nothing. A restarted node waited without
 serving, and accepted writes 3.5 s after that program's file was deleted.
 
+We believed that a program which fills the disk once could take only one step. But a busy store restored the free step every 5 ms, so that program got all the temporary space, and deletes then freed nothing.
+`FullDiskIT` failed once in about 90 runs with that symptom. With the filling during writes, 10 of 12 runs were stuck. A release is now limited to what flushes and compactions have written,
+and one step in 10 s, and the ballast holds one step more. Then 28 of 28 passed.
+
 ## The planner
 
 Each node reports a capacity: the logical size at which it would be full. Free space would be the wrong input, because it lags a move by a compaction, and a share of the

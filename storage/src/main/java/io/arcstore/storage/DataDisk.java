@@ -40,6 +40,7 @@ final class DataDisk implements AutoCloseable {
     private volatile boolean isClosed;
 
     // Guarded by this.
+    private final BallastReleaseLimiter releaseLimiter = new BallastReleaseLimiter();
     private @Nullable Supplier<StoreFootprint> storePoller;
     private long resumeNanos = System.nanoTime();
 
@@ -156,7 +157,7 @@ final class DataDisk implements AutoCloseable {
                 resumeNanos = System.nanoTime() + RESUME_DELAY.toNanos();
             }
             publishSpace(budget.toDiskSpace(System.nanoTime() - resumeNanos < 0));
-            ballast.resizeTo(budget.getTargetBallastBytes());
+            ballast.resizeTo(releaseLimiter.chooseBallastBytes(budget));
             return budget.getPollInterval();
         } catch (IOException failure) {
             logFailure(failure);

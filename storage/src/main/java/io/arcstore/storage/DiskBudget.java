@@ -12,7 +12,7 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
     static final long MIN_BALLAST_BYTES = 16 << 20;
 
     private static final long MAX_HEADROOM_BYTES = 1L << 30;
-    private static final long MAX_STEP_BYTES = 32 << 20;
+    static final long MAX_STEP_BYTES = 32 << 20;
 
     /** No program writes this much between two measurements. */
     private static final long AMPLE_BYTES = 16L << 30;
@@ -38,15 +38,18 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
     }
 
     /**
-     * The ballast holds the temporary space. A busy store gets it in small steps, so that another program can take only one
-     * step. An idle store takes back only what exceeds the headroom, which leaves the steps of other nodes on this disk alone.
+     * The ballast holds the temporary space, and one step that another program may take. A busy store has one step free, as
+     * far as {@code maxReleaseBytes} allows. An idle store takes back only what exceeds the headroom, which leaves the steps of other nodes on this disk alone.
      */
-    long getTargetBallastBytes() {
+    long getTargetBallastBytes(long maxReleaseBytes) {
+        long retainedBytes = Math.max(ballastBytes - maxReleaseBytes, Math.min(ballastBytes, MIN_BALLAST_BYTES));
         long unusedBytes = freeBytes + ballastBytes;
         long targetBytes = footprint.isBusy()
-                ? Math.max(unusedBytes - getStepBytes(), Math.min(ballastBytes, MIN_BALLAST_BYTES))
+                ? Math.max(unusedBytes - getStepBytes(), retainedBytes)
                 : Math.max(unusedBytes - getHeadroomBytes(), ballastBytes);
-        return Math.min(targetBytes, MIN_BALLAST_BYTES + (hasAmpleSpace() ? 0 : footprint.getTemporaryBytes()));
+        return Math.min(
+                targetBytes,
+                MIN_BALLAST_BYTES + (hasAmpleSpace() ? 0 : footprint.getTemporaryBytes() + getStepBytes()));
     }
 
     /** Returns the time until the next measurement, in which a compaction must not use up the free space. */
@@ -57,7 +60,7 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
         return Duration.ofMillis(footprint.isBusy() && freeBytes < 4 * getStepBytes() ? 5 : 50);
     }
 
-    private long getStepBytes() {
+    long getStepBytes() {
         return Math.min(MAX_STEP_BYTES, getHeadroomBytes());
     }
 

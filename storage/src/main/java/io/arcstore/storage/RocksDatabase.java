@@ -109,6 +109,11 @@ final class RocksDatabase implements AutoCloseable {
         return getHandles().metadata();
     }
 
+    /** See {@link RocksEventListener#measureWrittenBytes}. */
+    long measureWrittenBytes() {
+        return listener.measureWrittenBytes();
+    }
+
     RocksOptions options() {
         return options;
     }

@@ -1,6 +1,10 @@
 package io.arcstore.storage;
 
+import java.io.File;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.CompactionJobInfo;
@@ -9,6 +13,7 @@ import org.rocksdb.FlushJobInfo;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
+import org.rocksdb.TableFileCreationBriefInfo;
 import org.rocksdb.TableFileCreationInfo;
 import org.rocksdb.TableFileCreationReason;
 import org.rocksdb.TableFileDeletionInfo;
@@ -20,6 +25,10 @@ import org.rocksdb.TableFileDeletionInfo;
  */
 final class RocksEventListener extends AbstractEventListener {
     private final FileCopies copies;
+    /** A job writes one table at a time. */
+    private final Map<Integer, File> unfinishedTablesByJobId = new ConcurrentHashMap<>();
+
+    private final AtomicLong finishedTableBytes = new AtomicLong();
     private volatile @Nullable Handler handler;
 
     /** Its methods run on any thread, and must not block. */
@@ -34,6 +43,7 @@ final class RocksEventListener extends AbstractEventListener {
 
     RocksEventListener(FileCopies copies) {
         super(
+                EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED,
                 EnabledEventCallback.ON_TABLE_FILE_CREATED,
                 EnabledEventCallback.ON_TABLE_FILE_DELETED,
                 EnabledEventCallback.ON_FLUSH_COMPLETED,
@@ -53,8 +63,23 @@ final class RocksEventListener extends AbstractEventListener {
         }
     }
 
+    /** Returns what flushes and compactions have written to tables, including unfinished ones. */
+    long measureWrittenBytes() {
+        return finishedTableBytes.get()
+                + unfinishedTablesByJobId.values().stream()
+                        .mapToLong(File::length)
+                        .sum();
+    }
+
+    @Override
+    public void onTableFileCreationStarted(TableFileCreationBriefInfo creation) {
+        unfinishedTablesByJobId.put(creation.getJobId(), new File(creation.getFilePath()));
+    }
+
     @Override
     public void onTableFileCreated(TableFileCreationInfo creation) {
+        finishedTableBytes.addAndGet(creation.getFileSize());
+        unfinishedTablesByJobId.remove(creation.getJobId());
         RocksDBException result = new RocksDBException(creation.getStatus());
         if (RocksErrors.hasStatus(result, Status.Code.Ok)) {
             copies.copyTable(

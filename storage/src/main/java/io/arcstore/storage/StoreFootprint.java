@@ -6,11 +6,17 @@ package io.arcstore.storage;
  * @param compressionRatio the logical bytes per byte of a table file
  * @param flushBytes what a flush of all memtables and a compaction of the metadata write
  * @param maxCompactionBytes the input of the compactions that can run together, however large the tables are
+ * @param writtenBytes what flushes and compactions have written so far
  * @param isBusy whether a flush or a compaction is running or due
  */
 record StoreFootprint(
-        long tableBytes, double compressionRatio, long flushBytes, long maxCompactionBytes, boolean isBusy) {
-    static final StoreFootprint EMPTY = new StoreFootprint(0, 1, 0, 0, false);
+        long tableBytes,
+        double compressionRatio,
+        long flushBytes,
+        long maxCompactionBytes,
+        long writtenBytes,
+        boolean isBusy) {
+    static final StoreFootprint EMPTY = new StoreFootprint(0, 1, 0, 0, 0, false);
 
     /** Returns the most that flushes and compactions write before they delete their inputs. */
     long getTemporaryBytes() {

@@ -135,6 +135,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
                 tables.getCompressionRatio(),
                 rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables") + metadataBytes,
                 database.options().getCompactionBytes(tables),
+                database.measureWrittenBytes(),
                 isFlushDue
                         || reclaimer.isBusy()
                         || rocks.getAggregatedLongProperty("rocksdb.compaction-pending") > 0
