@@ -11,11 +11,14 @@ final class BallastReleaseLimiter {
 
     private long allowedBytes = DiskBudget.MAX_STEP_BYTES;
     private long lastWrittenBytes;
-    private long lastNanos = System.nanoTime();
+    private long lastNanos;
+
+    BallastReleaseLimiter(long nowNanos) {
+        lastNanos = nowNanos;
+    }
 
     /** Returns the size that the ballast should have now, and charges the release. */
-    long chooseBallastBytes(DiskBudget budget) {
-        long nowNanos = System.nanoTime();
+    long chooseBallastBytes(DiskBudget budget, long nowNanos) {
         long stepBytes = budget.getStepBytes();
         long writtenBytes = budget.footprint().writtenBytes();
         long refillBytes = Math.max(0, writtenBytes - lastWrittenBytes)

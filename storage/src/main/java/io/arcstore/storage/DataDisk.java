@@ -40,7 +40,7 @@ final class DataDisk implements AutoCloseable {
     private volatile boolean isClosed;
 
     // Guarded by this.
-    private final BallastReleaseLimiter releaseLimiter = new BallastReleaseLimiter();
+    private final BallastReleaseLimiter releaseLimiter = new BallastReleaseLimiter(System.nanoTime());
     private @Nullable Supplier<StoreFootprint> storePoller;
     private long resumeNanos = System.nanoTime();
 
@@ -157,7 +157,7 @@ final class DataDisk implements AutoCloseable {
                 resumeNanos = System.nanoTime() + RESUME_DELAY.toNanos();
             }
             publishSpace(budget.toDiskSpace(System.nanoTime() - resumeNanos < 0));
-            ballast.resizeTo(releaseLimiter.chooseBallastBytes(budget));
+            ballast.resizeTo(releaseLimiter.chooseBallastBytes(budget, System.nanoTime()));
             return budget.getPollInterval();
         } catch (IOException failure) {
             logFailure(failure);

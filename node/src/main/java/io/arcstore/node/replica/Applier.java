@@ -80,17 +80,24 @@ final class Applier {
 
     /** Returns whether a new entry would wait for more than one run, or for the store. */
     boolean hasBacklog() {
+        return countLoggedBacklogBytes() > MAX_RUN_BYTES || store.isOverCapacity(1);
+    }
+
+    /** Returns the encoded size of all unapplied entries. */
+    long countLoggedBacklogBytes() {
         RaftLog log = replica.getRaft().getLog();
-        return log.getByteCount(machine.getAppliedIndex(), log.getLastIndex()) > MAX_RUN_BYTES
-                || store.isOverCapacity(1);
+        return log.getByteCount(machine.getAppliedIndex(), log.getLastIndex());
+    }
+
+    /** Returns the encoded size of the unapplied entries that are committed. */
+    long countCommittedBacklogBytes() {
+        RaftLog log = replica.getRaft().getLog();
+        return log.getByteCount(machine.getAppliedIndex(), log.getCommitIndex());
     }
 
     /** Returns the share of the store's limit of unwritten bytes up to which this replica may apply entries. */
     private double getStoreShare() {
-        RaftLog log = replica.getRaft().getLog();
-        return isAttached() && log.getByteCount(machine.getAppliedIndex(), log.getCommitIndex()) > MAX_RUN_BYTES
-                ? BACKLOG_STORE_SHARE
-                : 1;
+        return isAttached() && countCommittedBacklogBytes() > MAX_RUN_BYTES ? BACKLOG_STORE_SHARE : 1;
     }
 
     /** Returns the encoded size of the next {@code entryCount} entries. */

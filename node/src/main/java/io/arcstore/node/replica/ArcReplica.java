@@ -129,10 +129,8 @@ public final class ArcReplica {
     }
 
     public boolean isOverloaded() {
-        RaftLog log = raft.getLog();
         return waiters.getCount() >= MAX_WAITERS
-                || (machine != null
-                        && log.getByteCount(machine.getAppliedIndex(), log.getLastIndex()) > MAX_UNAPPLIED_BYTES);
+                || (applier != null && applier.countLoggedBacklogBytes() > MAX_UNAPPLIED_BYTES);
     }
 
     /** Returns whether writes that read documents must wait, because one of them could suspend a replica just before a split. */
@@ -391,12 +389,11 @@ public final class ArcReplica {
     }
 
     private boolean admitEntries(List<Entry> entries) {
-        RaftLog log = raft.getLog();
         long byteCount = 0;
         for (Entry entry : entries) {
             byteCount += entry.getByteCount();
         }
-        if ((machine != null && log.getByteCount(machine.getAppliedIndex(), log.getCommitIndex()) > MAX_UNAPPLIED_BYTES)
+        if ((applier != null && applier.countCommittedBacklogBytes() > MAX_UNAPPLIED_BYTES)
                 || context.log().isOverCapacity()) {
             return false;
         }

@@ -1,0 +1,36 @@
+package io.arcstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** A busy store on a full disk, polled every 5 ms for one second. */
+class BallastReleaseLimiterTest {
+    private static final long DISK_BYTES = 100L << 30;
+    private static final long TEMPORARY_BYTES = 2L << 30;
+    private static final long STEP_BYTES = DiskBudget.MAX_STEP_BYTES;
+
+    @Test
+    void anotherProgramGetsOneStepAndThenATenthOfOnePerSecond() {
+        assertThat(measureReleasedBytes(false)).isBetween(STEP_BYTES + STEP_BYTES / 11, STEP_BYTES + STEP_BYTES / 10);
+    }
+
+    @Test
+    void compactionGetsAllButTheMinimumBallast() {
+        assertThat(measureReleasedBytes(true)).isEqualTo(TEMPORARY_BYTES + STEP_BYTES);
+    }
+
+    private static long measureReleasedBytes(boolean isWrittenByStore) {
+        BallastReleaseLimiter limiter = new BallastReleaseLimiter(0);
+        long initialBytes = DiskBudget.MIN_BALLAST_BYTES + TEMPORARY_BYTES + STEP_BYTES;
+        long ballastBytes = initialBytes;
+        for (int millis = 0; millis <= 1000; millis += 5) {
+            long writtenBytes = isWrittenByStore ? initialBytes - ballastBytes : 0;
+            var footprint = new StoreFootprint(DISK_BYTES / 2, 1, 0, TEMPORARY_BYTES, writtenBytes, true);
+            ballastBytes = limiter.chooseBallastBytes(
+                    new DiskBudget(DISK_BYTES, 0, ballastBytes, footprint), TimeUnit.MILLISECONDS.toNanos(millis));
+        }
+        return initialBytes - ballastBytes;
+    }
+}
