@@ -190,11 +190,20 @@ Each row is one run of 60 s at 25,000 pages/s, with both builds on the same eigh
 | The interval in record bytes | 9,772; 10,207 | Flushes took 2.2 s instead of 3.4. Compactions of 5.3 s moved beyond the end of the run, so the lasting gain is smaller. |
 | No list of node ids in each tick of a leader | Included in the previous row | 0.7% of the Java samples before |
 
-What remains is spread thinly. In one such pair before these changes, the event loops took 4% more than in 95c767b and the log 8% more, and the daily verification of files, which starts
-after 60 s, took 0.5% of the total.
+**A loss of 2 to 5% remains.** Both builds ran at once on an otherwise idle machine, each on six cores, at 60,000 pages/s for 50 s, with no wrong answer:
+
+| | 95c767b | 3c29a36 |
+|---|---|---|
+| Pages per CPU-second | 23,297; 24,925; 23,303 | 22,286; 23,661; 22,927 |
+| Event loops, user time in s | 54.3; 54.6; 57.7 | 58.0; 57.9; 60.4 |
+| The store's writer and lookups, s | 10.6; 11.2; 11.5 | 12.9; 12.9; 13.2 |
+| The log, s | 11.2; 11.4; 12.0 | 11.8; 12.0; 12.5 |
+
+One noisy profile of the loops points at encoding, which grew from 12% of the Java samples to 14%. We did not find the cause in the store. The daily verification of files, which starts after 60 s, takes 0.3%.
 
 Wrong guesses and failures:
 
 - Full compactions never ran. A hit in the cache of roots costs what it did, and the disk monitor takes under 0.1%.
-- Transparent huge pages for compiled code and `malloc` showed no gain beyond the noise. All three trials ran three clusters at once and saturated their machines, so they prove little.
+- Huge pages for compiled code and `malloc` (`-XX:+UseTransparentHugePages`, `glibc.malloc.hugetlb=1`) gave 10,231 pages per CPU-second against 10,015, and 10,404 for 95c767b, in one run.
+  Three other trials saturated their machines and prove nothing. They are not enabled, because their resident memory under worst-case requests is unmeasured.
 - In both builds, some runs on a busy machine compact a whole store with only one or two files in level 0, for 2 to 3 s per node. We suspect `SpaceReclaimer`, and did not find the rule.
