@@ -58,7 +58,6 @@ Thousands of seeds had missed these. Each is now a scripted scenario.
 - A run of entries loaded its documents before any was applied. So a put of a lost document and a patch of it, in one run, suspended every replica. A run that meets damage is now halved first.
 - A suspended follower asked for a snapshot only above its own limit of 24 MiB of unapplied entries. The budget of a small node refuses entries earlier, so it never reached the index of a source.
 - A majority let a split pass one suspended replica, which then deleted the last intact copy of a key that the other two had lost. One suspended owner now postpones the split.
-  An owner that is down at the split, or that first meets the damage while it replays its log, still skips it.
 
 ## What the fault harness found
 
@@ -80,3 +79,8 @@ ended with one damaged copy of a new arc and two empty ones.
 
 In that seed two owners were suspended, and the third had damage that neither could supply. The simulator had let latent damage destroy documents that were written after it, which no disk does, and now spares them.
 The case remains possible if a block rots within the suspension of both other owners.
+
+The barrier only narrowed the case: seeds 57320, 65742 and 81927 had a follower that was suspended without the leader knowing. So the first option was built after all, with the state just after the split (`SplitSnapshots`).
+A transfer ends there, and the replica starts the child arcs on its own documents. If a salvage has invalidated the snapshot, only the positions that the skipped entries wrote are marked.
+With damage forced into every seed that has faults, none of 38,000 lost data. **Open:** the state is in memory, so a restart of the source brings back the loss (seed 4704, 1 of 100,000).
+It would have to be stored until every owner has the child arcs.

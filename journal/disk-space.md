@@ -67,7 +67,8 @@ serving, and accepted writes 3.5 s after that program's file was deleted.
 
 We believed that a program which fills the disk once could take only one step. But a busy store restored the free step every 5 ms, so that program got all the temporary space, and deletes then freed nothing.
 `FullDiskIT` failed once in about 90 runs with that symptom. With the filling during writes, 10 of 12 runs were stuck. A release is now limited to what flushes and compactions have written,
-and one step in 10 s, and the ballast holds one step more. Then 1 of 38 was stuck. That filler also takes what compactions free, which no ballast prevents, so the variant is not kept as a test.
+and one step in 10 s, and the ballast holds one step more. Then 1 of 38 was stuck, which is **open**. We suspect that the filler, which retried, also took what compactions freed.
+The manual excludes such a program, so that variant is not kept, and no integration test fills the disk during compactions.
 
 ## The planner
 

@@ -119,11 +119,12 @@ Four parts of the simulator were wrong:
 | 73042 | A node was rolled back to a copy from when it was the whole cluster. It found its history superseded, but the quarantine that follows is code of the server. | The simulator imitates that quarantine, for such a copy only. |
 | By reading | `DurabilityMonitor` accepted a reported loss forever after one snapshot request, and any vote near the term of an unsynced entry. | It exempts only entries below a snapshot that was sent, and only the term of a split. |
 
-These failures are understood and not fixed:
+After the fix for 57320, 3 of seeds 1 to 100,000 still fail:
 
 | Seeds | What happened |
 |---|---|
-| 65742, 81927; 57320 ends alike | A follower that is suspended at or before a logged split skips it, and drops its copy of the new arcs. The third owner lagged, and the leader was damaged before either had a snapshot. That range is lost. A state transfer would have to keep the children. |
+| 4704 | A follower was suspended before a split, and the leader restarted, which lost [its state at the split](damage-repair.md#splits). Both followers ended without a new arc, and the leader was damaged before either had its snapshot. That range is lost. |
+| 93539 | The history checker gave no verdict. Not examined. |
 | 98587 | An idle leader notices a paused peer up to 3.4 s late, but `MinorityOutage` allows 2 s before it reboots another owner. The arc then waits for the paused one. |
 
 ## How sensitive the seeds are

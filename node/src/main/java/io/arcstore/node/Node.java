@@ -460,6 +460,11 @@ public final class Node implements NodeEndpoint {
         }
 
         @Override
+        public void onSplitApplied(ArcStateMachine machine) {
+            repair.onSplitApplied(machine);
+        }
+
+        @Override
         public void confirmSplit(ArcReplica leader, Split split, Consumer<Boolean> callback) {
             repair.confirmSplit(leader, split, callback);
         }

@@ -8,6 +8,7 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.repair.SplitSnapshots.SplitSnapshot;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.snapshot.SnapshotHeader;
@@ -45,12 +46,18 @@ final class IntervalSource {
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final SnapshotReceiver snapshotReceiver;
+    private final SplitSnapshots splitSnapshots;
     private int readCount;
 
-    IntervalSource(NodeContext context, ReplicaRegistry replicas, SnapshotReceiver snapshotReceiver) {
+    IntervalSource(
+            NodeContext context,
+            ReplicaRegistry replicas,
+            SnapshotReceiver snapshotReceiver,
+            SplitSnapshots splitSnapshots) {
         this.context = context;
         this.replicas = replicas;
         this.snapshotReceiver = snapshotReceiver;
+        this.splitSnapshots = splitSnapshots;
     }
 
     void onRequest(ReadIntervals request, Consumer<Response> responder) {
@@ -81,6 +88,8 @@ final class IntervalSource {
     }
 
     private void answerRequest(ArcReplica replica, ReadIntervals request, Consumer<Response> responder) {
+        SplitSnapshot split =
+                request.includesState() ? splitSnapshots.findSnapshot(request.arcId(), request.minIndex()) : null;
         if (!canServe(replica, request)) {
             responder.accept(
                     snapshotReceiver.isReceiving(request.arcId())
@@ -88,9 +97,32 @@ final class IntervalSource {
                             : createRefusal(request, "is behind in"));
         } else if (readCount >= MAX_CONCURRENT_READS) {
             responder.accept(createRefusal(request, "is serving other repairs than that of"));
+        } else if (split != null) {
+            readSplitSnapshot(split, request, responder);
         } else {
             readIntervals(replica, request, responder);
         }
+    }
+
+    /** After a salvage the snapshot is unreadable, and the reply has only the state. */
+    private void readSplitSnapshot(SplitSnapshot split, ReadIntervals request, Consumer<Response> responder) {
+        ArcState state = split.state();
+        List<Interval> requested =
+                IntervalSet.copyOf(request.intervals()).intersect(state.getIntervalWithNewChildren());
+        ContentReader reader = new ContentReader(state.arc().extent().getKeyPrefix(), ScanLimit.FULL_REPLY.stopBytes());
+        readCount++;
+        split.documents()
+                .read(DamagedDataException.catchIn(view -> reader.readIntervals(view, requested) == null), _ -> {
+                    readCount--;
+                    responder.accept(new IntervalContents(
+                            state.appliedIndex(),
+                            state.appliedTerm(),
+                            /* isReplicaIntact= */ false,
+                            split.encodedState(),
+                            reader.intervals,
+                            reader.documents,
+                            null));
+                });
     }
 
     private void readIntervals(ArcReplica replica, ReadIntervals request, Consumer<Response> responder) {

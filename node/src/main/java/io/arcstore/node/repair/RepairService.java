@@ -24,11 +24,13 @@ public final class RepairService {
     private final StateTransfer stateTransfer;
     private final Scrubber scrubber;
     private final SplitBarrier splitBarrier;
+    private final SplitSnapshots splitSnapshots;
 
     public RepairService(NodeContext context, ReplicaRegistry replicas, SnapshotReceiver snapshotReceiver) {
         this.context = context;
         this.replicas = replicas;
-        this.intervalSource = new IntervalSource(context, replicas, snapshotReceiver);
+        this.splitSnapshots = new SplitSnapshots(context);
+        this.intervalSource = new IntervalSource(context, replicas, snapshotReceiver, splitSnapshots);
         this.checksumSource = new ChecksumSource(context, replicas);
         this.repairer = new DamageRepairer(context, replicas);
         this.stateTransfer = new StateTransfer(context, replicas, snapshotReceiver);
@@ -41,11 +43,16 @@ public final class RepairService {
         stateTransfer.runMaintenance();
         scrubber.runMaintenance();
         checksumSource.releaseIdleCaptures();
+        splitSnapshots.releaseExpiredSnapshots();
     }
 
     /** {@code machine} has just applied a {@code BeginComparison}. */
     public void onComparisonBegun(ArcStateMachine machine) {
         checksumSource.captureState(machine);
+    }
+
+    public void onSplitApplied(ArcStateMachine machine) {
+        splitSnapshots.captureSplit(machine);
     }
 
     public void confirmSplit(ArcReplica leader, Split split, Consumer<Boolean> callback) {

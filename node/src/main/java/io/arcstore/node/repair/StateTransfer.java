@@ -23,6 +23,8 @@ import java.util.concurrent.TimeUnit;
  * Takes a suspended replica past the entries that it cannot apply. The other replicas have overwritten the documents that those
  * entries read, so it adopts their result instead: the state of a source, and the source's content of every position that the skipped
  * entries write. Both go into one batch of the store. The log and all other documents stay.
+ *
+ * <p>A transfer ends at the next split if any source still has its state from then. The replica then keeps the child arcs.
  */
 final class StateTransfer {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -36,7 +38,19 @@ final class StateTransfer {
 
     private long nextRoundNanos;
 
-    private record Attempt(ArcReplica replica, ArcStateMachine machine, String sourceId) {
+    /** What a transfer across a split makes the replica copy again. Every source is asked before a higher cost is accepted. */
+    private enum Cost {
+        NONE,
+        WRITTEN_POSITIONS,
+        CHILD_ARCS
+    }
+
+    private record Attempt(ArcReplica replica, ArcStateMachine machine, String sourceId, Cost maxCost) {
+        Attempt withHigherCost() {
+            return new Attempt(
+                    replica, machine, sourceId, maxCost == Cost.NONE ? Cost.WRITTEN_POSITIONS : Cost.CHILD_ARCS);
+        }
+
         boolean isNeeded() {
             return machine.equals(replica.findMachine()) && machine.getDamage().isSuspended();
         }
@@ -59,7 +73,7 @@ final class StateTransfer {
                 replicas.getPeerIds(replica).stream()
                         .distinct()
                         .filter(peerId -> context.peers().getState(peerId).isReachable())
-                        .forEach(peerId -> attempts.add(new Attempt(replica, machine, peerId)));
+                        .forEach(peerId -> attempts.add(new Attempt(replica, machine, peerId, Cost.NONE)));
             }
         }
         startNextAttempt();
@@ -77,10 +91,11 @@ final class StateTransfer {
                 .toList();
         int requestedCount = Math.min(intervals.size(), IntervalSource.MAX_INTERVALS);
         boolean isTruncated = requestedCount < intervals.size();
+        long minIndex = UnappliedWrites.findTransferIndex(attempt.machine(), log);
         Request request = new RepairRequest.ReadIntervals(
                 attempt.replica().getArcId(),
-                log.getCommitIndex(),
-                log.getTerm(log.getCommitIndex()),
+                minIndex,
+                log.getTerm(minIndex),
                 intervals.subList(0, requestedCount),
                 /* includesState= */ true);
         context.calls().call(attempt.sourceId(), request, IntervalRepair.CALL_TIMEOUT_NANOS, response -> {
@@ -111,9 +126,19 @@ final class StateTransfer {
         ArcStateMachine successor = SnapshotHeader.decodeMachine(context, contents.state());
         IntervalSet written = UnappliedWrites.collectIntervals(machine, log, contents.appliedIndex());
         contents.intervals().forEach(written::remove);
-        List<Interval> unknown = written.intersect(successor.getArc().extent().interval());
+        List<Interval> unknown = written.intersect(successor.getState().getIntervalWithNewChildren());
+        boolean hasSplit = successor.getArc().splitEpoch() > machine.getArc().splitEpoch();
+        boolean endsAtSplit =
+                hasSplit && !successor.getState().listNewChildStates().isEmpty();
+        Cost cost = !hasSplit || (endsAtSplit && unknown.isEmpty())
+                ? Cost.NONE
+                : endsAtSplit ? Cost.WRITTEN_POSITIONS : Cost.CHILD_ARCS;
+        if (cost.compareTo(attempt.maxCost()) > 0) {
+            attempts.add(attempt.withHigherCost());
+            return;
+        }
         // What exceeds one reply is left to the repair of intervals, if the source has it.
-        if (unknown.isEmpty() || (isTruncated && contents.isReplicaIntact())) {
+        if (unknown.isEmpty() || endsAtSplit || (isTruncated && contents.isReplicaIntact())) {
             int keyPrefix = successor.getKeyspace().keyPrefix();
             unknown.forEach(interval -> context.store().add(new StoreOperation.MarkDamaged(keyPrefix, interval), 0));
             IntervalWriter.replaceIntervals(

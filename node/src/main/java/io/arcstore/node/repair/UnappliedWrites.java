@@ -7,6 +7,7 @@ import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Transactions;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
+import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftLog;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,6 +43,17 @@ final class UnappliedWrites {
             }
         }
         return written;
+    }
+
+    /** Returns the index of the first committed split that is not applied, or else the commit index. */
+    static long findTransferIndex(ArcStateMachine machine, RaftLog log) {
+        for (long index = machine.getAppliedIndex() + 1; index < log.getCommitIndex(); index++) {
+            Entry entry = log.getEntry(index);
+            if (entry.command().length > 0 && Command.CODEC.decode(entry.command()) instanceof Command.SplitArc) {
+                return index;
+            }
+        }
+        return log.getCommitIndex();
     }
 
     /** The decision and the finish of a transaction write only what its beginning and its preparation name. */

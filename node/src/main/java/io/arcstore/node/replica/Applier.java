@@ -2,7 +2,6 @@ package io.arcstore.node.replica;
 
 import io.arcstore.node.core.ByteSemaphore;
 import io.arcstore.node.core.NodeContext;
-import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.MutationEvaluator;
@@ -235,11 +234,11 @@ final class Applier {
 
     /** Returns false, having changed nothing, if the entry exceeds the limits of {@code workingSet}. */
     private boolean applyEntry(DecodedEntry decoded, WorkingSet workingSet) {
-        List<ArcState> childArcs = new ArrayList<>(0);
-        Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet, childArcs::add);
+
+        Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet);
         if (outcome != null) {
             machine.getDamage().setSuspended(false);
-            replica.onApplied(decoded.entry(), decoded.command(), outcome, childArcs);
+            replica.onApplied(decoded.entry(), decoded.command(), outcome);
         }
         return outcome != null;
     }

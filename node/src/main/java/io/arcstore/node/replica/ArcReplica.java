@@ -278,16 +278,28 @@ public final class ArcReplica {
 
     /** Continues from {@code successor}, the state at a committed entry of this log, whose documents are in the open batch. */
     public void replaceMachine(ArcStateMachine successor) {
-        Objects.requireNonNull(machine).replaceWith(successor);
+        long previousIndex = Objects.requireNonNull(machine).getAppliedIndex();
+        machine.replaceWith(successor);
         machine = successor;
         applier = createApplier(successor);
-        successor.getDamage().setStoreBehind(true);
-        context.store().runAfterWrites(() -> {
-            successor.getDamage().setStoreBehind(false);
-            markDirty();
-        });
+        awaitStore(successor);
+        long index = successor.getAppliedIndex();
+        if (index > previousIndex && !successor.getState().listNewChildStates().isEmpty()) {
+            startChildArcs(successor, decodeCommand(index, raft.getLog().getEntry(index)));
+        }
         proposals.onApplied(successor.getAppliedIndex(), RaftLog.UNKNOWN_TERM, new Outcome.Completed());
         replicas.getEnvironment().onReplicaChanged(this);
+    }
+
+    /** Keeps {@code adopted} from reading the store until that has written the open batch. */
+    void awaitStore(ArcStateMachine adopted) {
+        adopted.getDamage().setStoreBehind(true);
+        // Deferred, because it submits the batch, to which the child arcs are still to be added.
+        context.scheduler()
+                .defer(() -> context.store().runAfterWrites(() -> {
+                    adopted.getDamage().setStoreBehind(false);
+                    markDirty();
+                }));
     }
 
     /** Takes note that the next entries of {@code suspended} read a damaged document, and runs {@code retry} later. */
@@ -356,18 +368,14 @@ public final class ArcReplica {
         return proposed != null || entry.command().length == 0 ? proposed : Command.CODEC.decode(entry.command());
     }
 
-    void onApplied(Entry entry, @Nullable Command command, Outcome outcome, List<ArcState> childArcs) {
+    void onApplied(Entry entry, @Nullable Command command, Outcome outcome) {
         ArcStateMachine applied = Objects.requireNonNull(machine);
         boolean isPlainWrite = command instanceof Command.ApplyWrite;
         if (!isPlainWrite) {
             // Reads on the followers wait for these entries, so their commit is announced at once.
             List.copyOf(raft.getFollowerIds()).forEach(raft::contactFollower);
         }
-        if (command instanceof Command.SplitArc split && !childArcs.isEmpty()) {
-            // A restart must replay the split before anything else, because the child arcs will acknowledge entries.
-            raft.persistAfter(raft.getLog().getLastIndex());
-            replicas.addChildArcs(this, applied, childArcs, split.leader());
-        }
+        startChildArcs(applied, command);
         if (command instanceof Command.BeginComparison) {
             replicas.getEnvironment().onComparisonBegun(applied);
         }
@@ -382,6 +390,20 @@ public final class ArcReplica {
         isClosed = true;
         discardState();
         waiters.runDue(context.getNanos(), true);
+    }
+
+    /** Starts the child arcs, if {@code command}, the last one of {@code applied}, has created any. */
+    private void startChildArcs(ArcStateMachine applied, @Nullable Command command) {
+        if (!(command instanceof Command.SplitArc split)) {
+            return;
+        }
+        List<ArcState> childArcs = applied.getState().listNewChildStates();
+        if (!childArcs.isEmpty()) {
+            // A restart must replay the split before anything else, because the child arcs will acknowledge entries.
+            raft.persistAfter(raft.getLog().getLastIndex());
+            replicas.addChildArcs(this, applied, childArcs, split.leader());
+            replicas.getEnvironment().onSplitApplied(applied);
+        }
     }
 
     private Applier createApplier(ArcStateMachine applied) {

@@ -19,6 +19,9 @@ public interface ReplicaEnvironment {
     /** Reports that {@code machine} has just applied the entry at which the replicas of its arc are compared. */
     void onComparisonBegun(ArcStateMachine machine);
 
+    /** {@code machine} has just split, and its child arcs have applied nothing. */
+    void onSplitApplied(ArcStateMachine machine);
+
     /** Tells {@code callback}, later and exactly once, whether a majority of the owners can apply {@code split} next. */
     void confirmSplit(ArcReplica leader, Split split, Consumer<Boolean> callback);
 }

@@ -292,9 +292,11 @@ public final class ReplicaRegistry {
             machine.loadSeals(parentMachine.getSeals().restrictTo(childArc.arc().extent()));
             machine.register(estimate);
             SplitOrigin origin = new SplitOrigin(parent.getArcId(), getPosition(childArc));
-            addReplica(lifecycle.openChild(childArc.arc().id(), origin), machine)
-                    .getRaft()
-                    .assumeLeader(leader);
+            ArcReplica child = addReplica(lifecycle.openChild(childArc.arc().id(), origin), machine);
+            child.getRaft().assumeLeader(leader);
+            if (parentMachine.getDamage().isStoreBehind()) {
+                child.awaitStore(machine);
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.arcstore.node.state;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Interval;
 import io.arcstore.raft.Membership;
 import java.util.List;
 
@@ -27,5 +28,30 @@ public record ArcState(
                 0,
                 List.of(),
                 Transactions.NONE);
+    }
+
+    /** Returns the first states of the child arcs if the last applied entry has split the arc, or else none. */
+    public List<ArcState> listNewChildStates() {
+        return lastSplitChildren.stream()
+                .filter(child -> child.firstIndex() == appliedIndex)
+                .map(child -> new ArcState(
+                        child,
+                        membership,
+                        appliedIndex,
+                        appliedTerm,
+                        lastVersion,
+                        evictedIndex,
+                        evictedKeyIndex,
+                        List.of(),
+                        transactions))
+                .toList();
+    }
+
+    /** Returns the interval of the arc and of {@link #listNewChildStates}. */
+    public Interval getIntervalWithNewChildren() {
+        List<ArcState> children = listNewChildStates();
+        Arc lastArc = children.isEmpty() ? arc : children.getLast().arc();
+        return new Interval(
+                arc.extent().interval().start(), lastArc.extent().interval().end());
     }
 }

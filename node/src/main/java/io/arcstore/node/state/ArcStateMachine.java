@@ -33,7 +33,6 @@ import io.arcstore.raft.Membership;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,11 +176,8 @@ public final class ArcStateMachine {
     /**
      * Applies the next entry, whose decoded command is {@code command}. Returns null, having changed nothing, if it
      * exceeds the limits of {@code workingSet}.
-     *
-     * @param childArcConsumer receives the state of each arc that a split creates
      */
-    public @Nullable Outcome apply(
-            Entry entry, @Nullable Command command, WorkingSet workingSet, Consumer<ArcState> childArcConsumer) {
+    public @Nullable Outcome apply(Entry entry, @Nullable Command command, WorkingSet workingSet) {
         Outcome outcome;
         try {
             outcome = switch (command) {
@@ -199,7 +195,7 @@ public final class ArcStateMachine {
                 case Command.BeginComparison _ -> new Outcome.Completed();
                 case Command.AdvanceVersion advance -> advanceVersion(advance);
                 case SetFence setFence -> applyFence(setFence.fence());
-                case SplitArc splitArc -> applySplit(splitArc.split(), entry.term(), workingSet, childArcConsumer);
+                case SplitArc splitArc -> applySplit(splitArc.split(), workingSet);
                 case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);
                 case PrepareTransaction prepare -> transactionRules.prepare(prepare, workingSet);
                 case DecideTransaction decide -> transactionRules.decide(decide, workingSet);
@@ -283,12 +279,15 @@ public final class ArcStateMachine {
         deleteDocuments(store, arc);
     }
 
-    /** Stores {@code successor}, a later state of the arc, instead of this one. It deletes the documents that splits have taken since. */
+    /** Stores {@code successor}, a later state of the arc, instead of this one. It deletes the documents of the splits that it skips. */
     public void replaceWith(ArcStateMachine successor) {
         deleteState();
         Interval splitOff = new Interval(
-                successor.arc.extent().interval().end(), arc.extent().interval().end());
-        store.add(new StoreOperation.DeleteInterval(arc.id(), keyspace.keyPrefix(), splitOff), 0);
+                successor.getState().getIntervalWithNewChildren().end(),
+                arc.extent().interval().end());
+        if (!splitOff.isEmpty()) {
+            store.add(new StoreOperation.DeleteInterval(arc.id(), keyspace.keyPrefix(), splitOff), 0);
+        }
         successor.register(store.getUsage(arc.id()));
     }
 
@@ -410,7 +409,7 @@ public final class ArcStateMachine {
         return new Outcome.Completed();
     }
 
-    private Outcome applySplit(Split split, long term, WorkingSet workingSet, Consumer<ArcState> childArcConsumer) {
+    private Outcome applySplit(Split split, WorkingSet workingSet) {
         if (split.epoch() <= arc.splitEpoch() || getTransactions().isOpen()) {
             return new Outcome.Completed();
         }
@@ -424,18 +423,7 @@ public final class ArcStateMachine {
         lastSplitChildren = childArcs;
         changeCount++;
         counters.increment(Counter.SPLITS);
-        for (Arc childArc : childArcs) {
-            childArcConsumer.accept(new ArcState(
-                    childArc,
-                    membership,
-                    splitIndex,
-                    term,
-                    lastVersion,
-                    results.getEvictedIndex(),
-                    results.getEvictedKeyIndex(),
-                    List.of(),
-                    getTransactions()));
-        }
+
         return new Outcome.Completed();
     }
 

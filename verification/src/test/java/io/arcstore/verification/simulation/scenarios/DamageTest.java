@@ -255,6 +255,27 @@ class DamageTest extends Scenario {
     }
 
     @Test
+    void replicaThatIsSuspendedBeforeALoggedSplitKeepsTheLastIntactCopy() {
+        holdMessages(
+                envelope -> envelope.receiverId().equals("n3") && hasCall(envelope, RepairRequest.ConfirmSplit.class));
+        holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
+        damageOrders("n3", 0, 1);
+        damageOrders("n1", 7, 8);
+        damageOrders("n2", 7, 8);
+        patchOrders(0, 1, 6).awaitValue();
+        operator.requestRangeSplit(getOrder(5)).awaitValue();
+        cluster.waitUntil(
+                "the arc has split", () -> inspector.getArc(getOrder(5)).id() != ARC_ID);
+        patchOrders(5, 6, 8).awaitValue();
+
+        healCluster();
+        awaitRepair();
+
+        assertThat(client.awaitJson(getOrder(7))).isEqualTo(createValue(7));
+        assertThat(sumCounters("snapshots_installed")).isZero();
+    }
+
+    @Test
     void laggingReplicaKeepsItsDocumentsUntilASnapshotIsComplete() {
         cluster.getNode("n3").setPaused(true);
         isolateNodes("n3");
