@@ -2,8 +2,11 @@ package io.arcstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A busy store on a full disk, polled every 5 ms for one second. */
 class BallastReleaseLimiterTest {
@@ -19,6 +22,16 @@ class BallastReleaseLimiterTest {
     @Test
     void compactionGetsAllButTheMinimumBallast() {
         assertThat(measureReleasedBytes(true)).isEqualTo(TEMPORARY_BYTES + STEP_BYTES);
+    }
+
+    @Test
+    void flushCountsAsWrittenByTheStore(@TempDir Path directory) {
+        try (ModelledStore store = new ModelledStore(directory)) {
+            store.writeChanges(List.of(store.createPut(0, ModelledStore.encodeChild(0, 0), 500_000)));
+            store.flushStore();
+
+            assertThat(store.getStore().getDatabase().measureWrittenBytes()).isBetween(500_000L, 600_000L);
+        }
     }
 
     private static long measureReleasedBytes(boolean isWrittenByStore) {
