@@ -207,3 +207,6 @@ Wrong guesses and failures:
 - Huge pages for compiled code and `malloc` (`-XX:+UseTransparentHugePages`, `glibc.malloc.hugetlb=1`) gave 10,231 pages per CPU-second against 10,015, and 10,404 for 95c767b, in one run.
   Three other trials saturated their machines and prove nothing. They are not enabled, because their resident memory under worst-case requests is unmeasured.
 - In both builds, some runs on a busy machine compact a whole store with only one or two files in level 0, for 2 to 3 s per node. We suspect `SpaceReclaimer`, and did not find the rule.
+
+Three more alternating runs at 60,000 pages/s gave 24,109, 22,138 and 22,890 for 95c767b, and 18,699, 22,001 and 22,229 for 6d7c764: a median loss of 3.9%. Page p99 was 7.7, 6.6 and 6.5 ms
+against 16.6, 7.5 and 8.2. The host withheld the most time in the worst run.

@@ -80,7 +80,8 @@ class WriteMemoryIT {
         int rootCount = 16;
         for (int root = 0; root < rootCount; root++) {
             for (int index = 0; index < 4; index++) {
-                repeatWhileOverloaded(() -> client.put("large/" + root + "/" + index, LARGE_DOCUMENT));
+                String coordinate = "large/" + root + "/" + index;
+                repeatWhileOverloaded(() -> client.put(coordinate, LARGE_DOCUMENT));
             }
         }
 

@@ -98,14 +98,15 @@ final class IntervalSource {
         } else if (readCount >= MAX_CONCURRENT_READS) {
             responder.accept(createRefusal(request, "is serving other repairs than that of"));
         } else if (split != null) {
-            readSplitSnapshot(split, request, responder);
+            readSplitSnapshot(split, replica.getIntegrity() == Integrity.INTACT, request, responder);
         } else {
             readIntervals(replica, request, responder);
         }
     }
 
     /** After a salvage the snapshot is unreadable, and the reply has only the state. */
-    private void readSplitSnapshot(SplitSnapshot split, ReadIntervals request, Consumer<Response> responder) {
+    private void readSplitSnapshot(
+            SplitSnapshot split, boolean isIntact, ReadIntervals request, Consumer<Response> responder) {
         ArcState state = split.state();
         List<Interval> requested =
                 IntervalSet.copyOf(request.intervals()).intersect(state.getIntervalWithNewChildren());
@@ -117,7 +118,7 @@ final class IntervalSource {
                     responder.accept(new IntervalContents(
                             state.appliedIndex(),
                             state.appliedTerm(),
-                            /* isReplicaIntact= */ false,
+                            isIntact,
                             split.encodedState(),
                             reader.intervals,
                             reader.documents,

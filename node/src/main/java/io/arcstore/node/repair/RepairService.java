@@ -90,6 +90,7 @@ public final class RepairService {
         }
         Extent extent = machine.getArc().extent();
         Interval interval = report.interval();
+        splitSnapshots.releaseAllSnapshots();
         if (interval == null) {
             machine.getDamage().markStateDiverged();
         } else if (extent.interval().overlaps(interval)) {

@@ -58,6 +58,12 @@ final class SplitSnapshots {
         }
     }
 
+    void releaseAllSnapshots() {
+        while (!snapshots.isEmpty()) {
+            releaseOldestSnapshot();
+        }
+    }
+
     private void releaseOldestSnapshot() {
         SplitSnapshot oldest = snapshots.removeFirst();
         stateBytes -= oldest.encodedState().length;

@@ -138,11 +138,14 @@ final class StateTransfer {
             return;
         }
         // What exceeds one reply is left to the repair of intervals, if the source has it.
-        if (unknown.isEmpty() || endsAtSplit || (isTruncated && contents.isReplicaIntact())) {
+        Interval extent = successor.getArc().extent().interval();
+        if (written.intersect(extent).isEmpty() || ((isTruncated || endsAtSplit) && contents.isReplicaIntact())) {
+            // Child arcs that this replica has started itself may have applied later entries.
+            List<Interval> replaced = IntervalSet.copyOf(contents.intervals())
+                    .intersect(endsAtSplit ? successor.getState().getIntervalWithNewChildren() : extent);
             int keyPrefix = successor.getKeyspace().keyPrefix();
             unknown.forEach(interval -> context.store().add(new StoreOperation.MarkDamaged(keyPrefix, interval), 0));
-            IntervalWriter.replaceIntervals(
-                    context, successor, IntervalSet.copyOf(contents.intervals()), contents.documents());
+            IntervalWriter.replaceIntervals(context, successor, IntervalSet.copyOf(replaced), contents.documents());
             context.counters().increment(Counter.STATE_TRANSFERS);
             replica.replaceMachine(successor);
         }

@@ -72,6 +72,7 @@ public final class ArcReplica {
     private boolean isPlacementOperationProposed;
     private boolean isConfirmingSplit;
     private boolean isOverEntryBudget;
+    private boolean isAwaitingFlush;
     private boolean isClosed;
     private long readCount;
     boolean isDirty;
@@ -302,6 +303,16 @@ public final class ArcReplica {
                 }));
     }
 
+    /** Drops messages until the store is durable. No restart could replay an adopted split, so its child arcs must acknowledge nothing before. */
+    void awaitFlush() {
+        isAwaitingFlush = true;
+        context.scheduler()
+                .defer(() -> context.store().flush(() -> {
+                    isAwaitingFlush = false;
+                    markDirty();
+                }));
+    }
+
     /** Takes note that the next entries of {@code suspended} read a damaged document, and runs {@code retry} later. */
     void suspendApplying(ArcStateMachine suspended, Runnable retry) {
         suspended.getDamage().setSuspended(true);
@@ -323,6 +334,9 @@ public final class ArcReplica {
     }
 
     void onMessage(String senderId, RaftMessage message) {
+        if (isAwaitingFlush) {
+            return;
+        }
         if (!(message instanceof RaftMessage.Append append)
                 || append.entries().isEmpty()
                 || admitEntries(append.entries())) {

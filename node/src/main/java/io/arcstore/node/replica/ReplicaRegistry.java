@@ -296,6 +296,7 @@ public final class ReplicaRegistry {
             child.getRaft().assumeLeader(leader);
             if (parentMachine.getDamage().isStoreBehind()) {
                 child.awaitStore(machine);
+                child.awaitFlush();
             }
         }
     }
