@@ -119,12 +119,13 @@ Four parts of the simulator were wrong:
 | 73042 | A node was rolled back to a copy from when it was the whole cluster. It found its history superseded, but the quarantine that follows is code of the server. | The simulator imitates that quarantine, for such a copy only. |
 | By reading | `DurabilityMonitor` accepted a reported loss forever after one snapshot request, and any vote near the term of an unsynced entry. | It exempts only entries below a snapshot that was sent, and only the term of a split. |
 
-After the fix for 57320, 3 of seeds 1 to 100,000 still fail:
+After the fix for 57320, 3 of seeds 1 to 100,000 failed, and 1 of the next 40,000:
 
 | Seeds | What happened |
 |---|---|
 | 4704 | A follower was suspended before a split, and the leader restarted, which lost [its state at the split](damage-repair.md#splits). Both followers ended without a new arc, and the leader was damaged before either had its snapshot. That range is lost. |
 | 93539 | The history checker gave no verdict. Not examined. |
+| 109479 | A write had an unknown outcome in a run without faults. Not examined. |
 | 98587 | An idle leader notices a paused peer up to 3.4 s late, but `MinorityOutage` allows 2 s before it reboots another owner. The arc then waits for the paused one. |
 
 ## How sensitive the seeds are
