@@ -20,3 +20,16 @@ The three jobs were chosen. Their extra builds cost CPU time, so a machine with 
 machine has been timed. The unit job should be the longest there, since it lints and tests the modules in the order of their dependencies.
 
 Test JVMs have a heap limit of 4 GiB, because the default lets each take a quarter of the machine.
+
+## What the full runs found
+
+Three complete runs on 32 cores failed before one passed, in 615 s. Each failure led to a change.
+
+| Test | Cause | Change |
+|---|---|---|
+| `RelayFaultTest` | e33756b dropped the push of committed epochs. Nodes fetched them after 30 ms instead, which hid it, except on a node without timers. | Restored in 2dfd5d7, with a direct test. |
+| `SimulationTest` | The renaming in ef21a46 also changed the string `java.home`, and the message for a foreign cursor. | Both restored. |
+| `SalvageTest` | Probably a reclamation, which replaced the table before its bit was flipped. | The test writes its range tombstone directly. Its assertions are unchanged. |
+| `WriteMemoryIT` | A 16 MiB batch got `OVERLOADED` just after another, which the limits allow. | The test repeats a refused large write. Its assertions are unchanged. |
+| `TableDamageFaultIT` | [Marks were too wide](damage-repair.md#what-the-fault-harness-found). | Fixed in the store. A rarer overlap can still fail it. |
+| `FullDiskIT` | Probably [the filler took the ballast](disk-space.md#results). | Releases are limited. |
