@@ -7,18 +7,23 @@ import io.arcstore.bench.driver.MongodbDriver.ReadGuarantee;
 import io.arcstore.bench.driver.Peer;
 import io.arcstore.bench.driver.PostgresqlDriver;
 import io.arcstore.bench.driver.ProcessCpu;
+import io.arcstore.bench.fleet.EchoCommand;
 import io.arcstore.bench.fleet.EpochsCommand;
+import io.arcstore.bench.fleet.FloorCommand;
 import io.arcstore.bench.fleet.MergeCommand;
 import io.arcstore.bench.fleet.WatchCommand;
 import io.arcstore.bench.operations.OperationsCommand;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,7 +40,14 @@ import tools.jackson.core.JacksonException;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,
-        subcommands = {OperationsCommand.class, MergeCommand.class, WatchCommand.class, EpochsCommand.class},
+        subcommands = {
+            OperationsCommand.class,
+            MergeCommand.class,
+            WatchCommand.class,
+            EpochsCommand.class,
+            EchoCommand.class,
+            FloorCommand.class
+        },
         description = "Run the marketplace workload in open loop and check every answer.")
 public final class BenchCommand implements Callable<Integer> {
     @Spec
@@ -66,6 +78,18 @@ public final class BenchCommand implements Callable<Integer> {
             description = "The Arcstore client's I/O threads, which also check the answers.")
     private int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
 
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description = "Independent Arcstore clients, each with its own connections. They divide --io-threads.")
+    private int clientCount = 1;
+
+    @Option(names = "--read-connections", paramLabel = "N", description = "For PostgreSQL: the pool for reads.")
+    private int readConnectionCount = 24;
+
+    @Option(names = "--write-connections", paramLabel = "N", description = "For PostgreSQL: the pool for writes.")
+    private int writeConnectionCount = 64;
+
     @Option(names = "--json", description = "Print the result as JSON.")
     private boolean printsJson;
 
@@ -85,6 +109,9 @@ public final class BenchCommand implements Callable<Integer> {
                         "--giant-seller cannot be combined with --peer, --find-max-rate, --skip-load or --shard");
             }
             BenchSettings.requireRange("--io-threads", ioThreadCount, 1, 256);
+            BenchSettings.requireRange("--clients", clientCount, 1, 1000);
+            BenchSettings.requireRange("--read-connections", readConnectionCount, 1, 256);
+            BenchSettings.requireRange("--write-connections", writeConnectionCount, 1, 256);
             if (cluster.isExplicit() && peerDirectory != null) {
                 throw new IllegalArgumentException("--directory, --seeds and --peer are mutually exclusive");
             }
@@ -119,23 +146,27 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Driver openArcstore() throws IOException {
-        ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions()
-                .withIoThreadCount(ioThreadCount)
-                .withMaxInFlightRequests(2 * Trial.MAX_IN_FLIGHT_COUNT));
+        ClientOptions options = cluster.toClientOptions()
+                .withIoThreadCount(Math.ceilDiv(ioThreadCount, clientCount))
+                .withMaxInFlightRequests(2 * Trial.MAX_IN_FLIGHT_COUNT);
+        List<ArcstoreClient> clients = Stream.generate(() -> ArcstoreClient.connect(options))
+                .limit(clientCount)
+                .toList();
         // The operating system also reports the CPU time of a paused node, and reading it costs the nodes nothing.
         // If every shard asked every node for its status, the bursts of answers would dominate the percentiles.
         boolean pollsStatus = settings.getShard().count() == 1;
         return new ArcstoreDriver(
-                client,
+                clients,
                 settings.getDataset(),
                 () -> cluster.findDirectory()
                         .map(directory -> ProcessCpu.getCpuNanos(new LocalNodes(directory).findProcesses()))
-                        .orElseGet(() -> pollsStatus ? ArcstoreDriver.fetchCpuNanos(client) : Map.of()));
+                        .orElseGet(() -> pollsStatus ? ArcstoreDriver.fetchCpuNanos(clients.getFirst()) : Map.of()));
     }
 
     private Driver openPeer(Peer peer, ReadGuarantee guarantee) throws SQLException {
         return switch (peer.system()) {
-            case "postgresql" -> new PostgresqlDriver(peer, settings.getDataset());
+            case "postgresql" ->
+                new PostgresqlDriver(peer, settings.getDataset(), readConnectionCount, writeConnectionCount);
             case "mongodb" -> new MongodbDriver(peer, settings.getDataset(), guarantee);
             default -> throw new BenchException("peer.json names an unknown system: " + peer.system());
         };

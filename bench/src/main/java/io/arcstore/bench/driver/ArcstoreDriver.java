@@ -15,9 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
-/** Arcstore through its Java client. Closing the driver closes the client. */
+/** Arcstore through Java clients, of which each request takes a random one. Closing the driver closes them. */
 public final class ArcstoreDriver implements Driver {
     private static final String CPU_COUNTER = "cpu_nanos";
     private static final String ELECTION_COUNTER = "leaderships_gained";
@@ -27,13 +28,13 @@ public final class ArcstoreDriver implements Driver {
             Subring.ofDocument(Keys.toPath(Keys.BILLING)),
             ORDERS.withLimit(Keys.PAGE_ORDER_COUNT));
 
-    private final ArcstoreClient client;
+    private final List<ArcstoreClient> clients;
     private final String prefix;
     private final Supplier<Map<String, Long>> cpuNanos;
 
     /** {@code cpuNanos} supplies the result of {@link #getServerCpuNanos}. */
-    public ArcstoreDriver(ArcstoreClient client, Dataset dataset, Supplier<Map<String, Long>> cpuNanos) {
-        this.client = client;
+    public ArcstoreDriver(List<ArcstoreClient> clients, Dataset dataset, Supplier<Map<String, Long>> cpuNanos) {
+        this.clients = List.copyOf(clients);
         this.prefix = dataset.getName() + "_";
         this.cpuNanos = cpuNanos;
     }
@@ -61,7 +62,7 @@ public final class ArcstoreDriver implements Driver {
     }
 
     public ArcstoreClient getClient() {
-        return client;
+        return clients.getFirst();
     }
 
     public String toCoordinate(Root root) {
@@ -75,7 +76,7 @@ public final class ArcstoreDriver implements Driver {
 
     @Override
     public CompletableFuture<Page> readPage(Root root) {
-        return client.readAsync(prefix + root, PAGE).thenApply(page -> {
+        return selectClient().readAsync(prefix + root, PAGE).thenApply(page -> {
             var documents = new ArrayList<Document>(Keys.PAGE_DOCUMENT_COUNT);
             page.subrings().forEach(subring -> addDocuments(subring, documents));
             return new Page(documents, page.nodes().size());
@@ -96,21 +97,24 @@ public final class ArcstoreDriver implements Driver {
     public CompletableFuture<?> write(Root root, Change change) {
         String coordinate = toCoordinate(root, change.key());
         return switch (change.kind()) {
-            case INSERT, PUT -> client.putAsync(coordinate, change.json());
-            case PATCH -> client.patchAsync(coordinate, change.json());
-            case DELETE -> client.deleteAsync(coordinate);
+            case INSERT, PUT -> selectClient().putAsync(coordinate, change.json());
+            case PATCH -> selectClient().patchAsync(coordinate, change.json());
+            case DELETE -> selectClient().deleteAsync(coordinate);
         };
     }
 
     @Override
     public CompletableFuture<?> checkOut(Root root, Document order) {
-        return client.batchAsync(List.of(createPut(root, order), Operation.delete(toCoordinate(root, Keys.CART))));
+        return selectClient()
+                .batchAsync(List.of(createPut(root, order), Operation.delete(toCoordinate(root, Keys.CART))));
     }
 
     @Override
     public CompletableFuture<?> putAll(Root root, List<Document> documents) {
-        return client.batchAsync(
-                documents.stream().map(document -> createPut(root, document)).toList());
+        return selectClient()
+                .batchAsync(documents.stream()
+                        .map(document -> createPut(root, document))
+                        .toList());
     }
 
     @Override
@@ -125,12 +129,16 @@ public final class ArcstoreDriver implements Driver {
 
     @Override
     public CompletableFuture<Map<String, Long>> fetchElectionCounts() {
-        return fetchCounter(client, ELECTION_COUNTER);
+        return fetchCounter(getClient(), ELECTION_COUNTER);
     }
 
     @Override
     public void close() {
-        client.close();
+        clients.forEach(ArcstoreClient::close);
+    }
+
+    private ArcstoreClient selectClient() {
+        return clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
     }
 
     private String toCoordinate(Root root, long key) {
@@ -143,7 +151,7 @@ public final class ArcstoreDriver implements Driver {
 
     /** Follows the cursor when a reply reached its byte limit before the subring's limit. */
     private CompletableFuture<List<Document>> readSubring(Root root, Subring subring, List<Document> documents) {
-        return client.readAsync(prefix + root, List.of(subring)).thenCompose(page -> {
+        return selectClient().readAsync(prefix + root, List.of(subring)).thenCompose(page -> {
             SubringResult result = page.subrings().getFirst();
             addDocuments(result, documents);
             int remainingCount = subring.limit() - result.documents().size();

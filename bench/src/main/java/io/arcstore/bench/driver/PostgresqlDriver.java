@@ -24,13 +24,10 @@ import java.util.concurrent.Executors;
  * are text, so that reads convert nothing.
  */
 public final class PostgresqlDriver implements Driver {
-    private static final int READ_CONNECTION_COUNT = 24;
-    private static final int WRITE_CONNECTION_COUNT = 64;
-
     private final Peer peer;
     // The callers' limits on requests in flight bound both queues.
-    private final ExecutorService readers = Executors.newFixedThreadPool(READ_CONNECTION_COUNT);
-    private final ExecutorService writers = Executors.newFixedThreadPool(WRITE_CONNECTION_COUNT);
+    private final ExecutorService readers;
+    private final ExecutorService writers;
     private final Map<Thread, Connection> connections = new ConcurrentHashMap<>();
     private final String selectPageSql;
     private final String selectRangeSql;
@@ -42,8 +39,11 @@ public final class PostgresqlDriver implements Driver {
     private final String checkOutSql;
 
     /** Connects, and creates the dataset's table if it does not exist. */
-    public PostgresqlDriver(Peer peer, Dataset dataset) throws SQLException {
+    public PostgresqlDriver(Peer peer, Dataset dataset, int readConnectionCount, int writeConnectionCount)
+            throws SQLException {
         this.peer = peer;
+        this.readers = Executors.newFixedThreadPool(readConnectionCount);
+        this.writers = Executors.newFixedThreadPool(writeConnectionCount);
         String table = dataset.getName();
         String select = "SELECT key, body FROM " + table + " WHERE root = ? AND key ";
         String orReplace = " ON CONFLICT (root, key) DO UPDATE SET body = excluded.body";

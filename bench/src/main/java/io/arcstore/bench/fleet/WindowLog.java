@@ -25,7 +25,8 @@ public final class WindowLog {
         SELLER_PAGE,
         TOP_SELLER_PAGE,
         WRITE,
-        TOP_SELLER_WRITE
+        TOP_SELLER_WRITE,
+        QUORUM_FLOOR
     }
 
     private record Key(long startEpochSeconds, Category category) {}
