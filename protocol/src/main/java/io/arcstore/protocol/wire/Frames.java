@@ -17,7 +17,7 @@ public final class Frames {
     public static final int MAGIC = 0x41524353;
 
     /** The oldest protocol version of a client. */
-    private static final int MIN_VERSION = 3;
+    private static final int MIN_VERSION = 4;
 
     public static final int LENGTH_BYTES = Integer.BYTES;
 

@@ -214,11 +214,11 @@ class CodecTest {
     }
 
     @Test
-    void helloIsReadFromVersion3On() {
-        for (int version : new int[] {3, 4, 99}) {
+    void helloIsReadFromVersion4On() {
+        for (int version : new int[] {4, 5, 99}) {
             assertThat(readHello(version)).isEqualTo(new Frames.VersionedHello(version, new Hello.Client("secret")));
         }
-        assertThatThrownBy(() -> readHello(2)).hasMessageContainingAll("protocol version is 2", "upgrade the client");
+        assertThatThrownBy(() -> readHello(3)).hasMessageContainingAll("protocol version is 3", "upgrade the client");
     }
 
     private static Frames.VersionedHello readHello(int version) {

@@ -138,13 +138,13 @@ class NodeNetworkTest {
     @Test
     void obsoleteProtocolVersionIsRefusedWithBothVersions() throws IOException {
         Socket socket = openSocket();
-        sendBytes(socket, output -> output.writeInt(6).writeInt(Frames.MAGIC).writeShort(2));
+        sendBytes(socket, output -> output.writeInt(6).writeInt(Frames.MAGIC).writeShort(3));
 
         assertThat(readFrame(socket, Frames.HELLO_REPLY))
                 .isEqualTo(new HelloReply.Refused(
                         ErrorCode.INVALID_REQUEST,
-                        "protocol version is 2, but release " + Release.CURRENT.version()
-                                + " needs 3 or later; upgrade the client"));
+                        "protocol version is 3, but release " + Release.CURRENT.version()
+                                + " needs 4 or later; upgrade the client"));
     }
 
     @Test
@@ -158,24 +158,22 @@ class NodeNetworkTest {
         assertThat(exchangeHellos(openSocket(), current + 1, createPeerHello(current + 1)))
                 .asString()
                 .contains("Refused", "need " + (current + 1));
-        assertThat(exchangeHellos(openSocket(), 3, createPeerHello(0)))
-                .asString()
-                .contains("Refused", "protocol version is 3");
+        assertThat(exchangeHellos(openSocket(), current - 1, createPeerHello(0)))
+                .isEqualTo(new HelloReply.Accepted("n1", current - 1));
     }
 
     @Test
-    void version3GetsNoOptionalFieldsAndCannotJoin() throws IOException {
+    void previousVersionCannotJoinAFinalizedCluster() throws IOException {
         initializeCluster();
         Socket socket = openSocket();
         Member added = new Member("n2", TestNode.findFreeAddress(), "z1", "m2", 1, false);
+        int previous = Release.CURRENT.formatVersion() - 1;
 
-        assertThat(exchangeHellos(socket, 3, new Hello.Client(TOKEN))).isEqualTo(new HelloReply.Accepted("n1", 0));
-        assertThat(callNode(socket, new Request.GetTopology(0))
-                        .requireType(Response.TopologyResult.class)
-                        .delta()
-                        .cluster()
-                        .version())
-                .isNull();
+        assertThat(exchangeHellos(openSocket(), previous, createPeerHello(0)))
+                .asString()
+                .contains("Refused", "protocol version is " + previous);
+        assertThat(exchangeHellos(socket, previous, new Hello.Client(TOKEN)))
+                .isEqualTo(new HelloReply.Accepted("n1", previous));
         assertThat(callNode(
                         socket,
                         new ControllerRequest.ChangeMembers(
