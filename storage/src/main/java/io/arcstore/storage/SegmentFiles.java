@@ -137,10 +137,30 @@ final class SegmentFiles {
                 endOffset =
                         reader.replayGroups(new AddressTranslator((sequence - firstSequence) << OFFSET_BITS, listener));
                 if (sequence == lastSequence) {
-                    // After a process crash the last group can be readable and yet only in the page cache.
-                    DurableFiles.syncPath(getFile(sequence));
+                    return finishLastSegment(reader, endOffset, listener);
                 }
             }
+        }
+        return endOffset;
+    }
+
+    /**
+     * Makes the replayed groups durable, and returns the end offset for the header of the next segment.
+     *
+     * <p>The last group can be readable and yet only in the page cache. If its sync has failed, Linux has marked those pages
+     * clean, so another sync stores nothing. Nor may a write in place, whose extent the file system can still hold to be
+     * unwritten. So the segment is replaced by a copy; see journal/failed-sync.md.
+     */
+    private long finishLastSegment(SegmentReader reader, long endOffset, ReplayListener listener) throws IOException {
+        if (reader.isEndUnreadable(endOffset)) {
+            listener.onRecordsLost(reader.describeDamage(endOffset));
+            // With an end that this segment does not reach, every later replay reports the loss too.
+            return endOffset + SegmentFormat.BLOCK_BYTES;
+        }
+        if (reader.isKnownDurable(endOffset)) {
+            DurableFiles.syncPath(reader.file);
+        } else {
+            disk.runWithSpace(() -> DurableFiles.replaceFile(reader.file, reader::copyTo));
         }
         return endOffset;
     }

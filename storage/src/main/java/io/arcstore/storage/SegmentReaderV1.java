@@ -20,6 +20,17 @@ final class SegmentReaderV1 extends SegmentReader {
     }
 
     @Override
+    boolean isKnownDurable(long endOffset) {
+        return false;
+    }
+
+    /** A bad sector fails {@link #replayGroups}, because this version has no parity. */
+    @Override
+    boolean isEndUnreadable(long endOffset) {
+        return false;
+    }
+
+    @Override
     long replayGroups(ReplayListener listener) throws IOException {
         long endOffset = BLOCK_BYTES;
         for (long offset = endOffset; offset < fileBytes; offset = Math.max(endOffset, offset + BLOCK_BYTES)) {

@@ -54,8 +54,7 @@ final class SegmentReaderV2 extends SegmentReader {
             listener.onRecordsLost(describeDamage(getOffset(groupStart)));
             groupStart = laterStart;
         }
-        if (fileBytes < minFileBytes
-                && format.decodeKind(readBytes(getOffset(groupStart), BLOCK_BYTES), groupStart) != BlockKind.COMMIT) {
+        if (fileBytes < minFileBytes && !hasCommitBlock(groupStart)) {
             listener.onRecordsLost(
                     "log segment " + file + " has " + fileBytes + " bytes; expected at least " + minFileBytes);
         }
@@ -69,6 +68,27 @@ final class SegmentReaderV2 extends SegmentReader {
     byte[] readRecord(long offset) throws IOException {
         seekPayload((int) (offset / BLOCK_BYTES), (int) (offset % BLOCK_BYTES));
         return readNextRecord();
+    }
+
+    @Override
+    boolean isKnownDurable(long endOffset) throws IOException {
+        int endIndex = (int) (endOffset / BLOCK_BYTES);
+        return endIndex == SegmentFormat.HEADER_BLOCKS || hasCommitBlock(endIndex);
+    }
+
+    /** One unreadable block is either the commit block, or a data block that the commit block restores. */
+    @Override
+    boolean isEndUnreadable(long endOffset) throws IOException {
+        int endIndex = (int) (endOffset / BLOCK_BYTES);
+        int index = endIndex;
+        while (loadDataBlock(index)) {
+            index = getNextDataIndex(index);
+        }
+        return !hasCommitBlock(endIndex) && countUnreadableBlocks(index, index + SegmentFormat.STRIPE_BLOCKS) > 1;
+    }
+
+    private boolean hasCommitBlock(int blockIndex) throws IOException {
+        return format.decodeKind(readBlock(blockIndex), blockIndex) == BlockKind.COMMIT;
     }
 
     private boolean isGroupWhole(int groupStart) throws IOException {
@@ -100,7 +120,7 @@ final class SegmentReaderV2 extends SegmentReader {
     /** A commit block counts as the start of the group that will overwrite it. */
     private int findLaterGroupStart(int groupStart) throws IOException {
         for (int index = groupStart + 1; getOffset(index) < fileBytes; index++) {
-            ByteBuffer block = readBytes(getOffset(index), BLOCK_BYTES);
+            ByteBuffer block = readBlock(index);
             BlockKind kind = format.decodeKind(block, index);
             if (kind == BlockKind.COMMIT) {
                 return index;
@@ -143,7 +163,7 @@ final class SegmentReaderV2 extends SegmentReader {
     /** Returns whether there is a data block at {@code blockIndex}, which is then the current one. */
     private boolean loadDataBlock(int blockIndex) throws IOException {
         if (blockIndex != currentIndex) {
-            ByteBuffer stored = readBytes(getOffset(blockIndex), BLOCK_BYTES);
+            ByteBuffer stored = readBlock(blockIndex);
             ByteBuffer block =
                     format.decodeKind(stored, blockIndex) == BlockKind.DATA ? stored : reconstructBlock(blockIndex);
             if (block == null) {
@@ -164,7 +184,7 @@ final class SegmentReaderV2 extends SegmentReader {
             if (index == blockIndex) {
                 continue;
             }
-            ByteBuffer block = readBytes(getOffset(index), BLOCK_BYTES);
+            ByteBuffer block = readBlock(index);
             BlockKind kind = format.decodeKind(block, index);
             if (kind == BlockKind.INVALID || (kind != BlockKind.DATA && index < blockIndex)) {
                 break;

@@ -126,6 +126,26 @@ class SegmentLogStoreTest extends LogStoreContract {
                 .isEqualTo(replaceByLoss(records, 7 * segmentIndex, Math.min(17, 7 * segmentIndex + 7)));
     }
 
+    /** A second link keeps the blocks of the original file, which the page cache no longer masks after a reboot. */
+    @Test
+    void replayedGroupOfAFailedSyncSurvivesTheLossOfThePageCache() throws IOException {
+        List<String> expected = new ArrayList<>(writeOneGroupPerRecord(3));
+        crashLog();
+        Path originalBlocks =
+                Files.createLink(directory.resolve("original"), listSegments().getFirst());
+        // A group whose sync has failed has no commit block.
+        TestFiles.writeZeros(originalBlocks, 5 * BLOCK_BYTES, BLOCK_BYTES);
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+        assertThat(restartAndReplay()).isEqualTo(expected);
+        appendDurably(List.of("later"));
+        expected.add("later");
+        crashLog();
+
+        TestFiles.writeZeros(originalBlocks, 4 * BLOCK_BYTES, BLOCK_BYTES);
+
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+    }
+
     @Test
     void missingManifestIsRebuilt() throws IOException {
         List<String> records = writeOneGroupPerRecord(17);
