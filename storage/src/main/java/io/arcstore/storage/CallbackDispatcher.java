@@ -1,6 +1,9 @@
 package io.arcstore.storage;
 
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -9,6 +12,7 @@ final class CallbackDispatcher {
     private final Executor eventLoop;
     private final Consumer<Throwable> onFatalError;
     private final AtomicBoolean isStopped = new AtomicBoolean();
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
 
     CallbackDispatcher(Executor eventLoop, Consumer<Throwable> onFatalError) {
         this.eventLoop = eventLoop;
@@ -33,6 +37,19 @@ final class CallbackDispatcher {
 
     void stop() {
         isStopped.set(true);
+        stopSignal.countDown();
+    }
+
+    /** Blocks a background task for {@code durationNanos}, and ends it if the store stops. */
+    void pauseUnlessStopped(long durationNanos) throws InterruptedException {
+        var _ = stopSignal.await(durationNanos, TimeUnit.NANOSECONDS);
+        checkNotStopped();
+    }
+
+    void checkNotStopped() {
+        if (isStopped()) {
+            throw new CancellationException("the store is closing");
+        }
     }
 
     boolean isStopped() {

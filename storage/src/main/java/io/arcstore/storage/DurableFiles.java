@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -86,12 +87,23 @@ public final class DurableFiles {
 
     /** Returns the lines passed to {@link #writeLines}, or throws {@link CorruptDataException}. */
     static List<String> readLines(Path file) throws IOException {
-        String content = new String(Files.readAllBytes(file), UTF_8);
+        String content = readText(file);
         String text = content.substring(0, Math.max(0, content.length() - CHECKSUM_LINE_LENGTH));
         if (text.isEmpty() || !content.equals(text + formatChecksumLine(text))) {
             throw new CorruptDataException("file " + file + " does not match its checksum");
         }
         return text.lines().toList();
+    }
+
+    /** Returns the content of {@code file}, or throws {@link CorruptDataException} if it opens but the disk cannot read it. */
+    static String readText(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            try {
+                return new String(input.readAllBytes(), UTF_8);
+            } catch (IOException exception) {
+                throw new CorruptDataException("file " + file + " is unreadable: " + exception.getMessage(), exception);
+            }
+        }
     }
 
     private static Path getParent(Path path) {

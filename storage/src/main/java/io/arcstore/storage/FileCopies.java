@@ -1,24 +1,25 @@
 package io.arcstore.storage;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Second copies of the bytes whose damage would cost more than one block of documents: the manifest, the metadata tables,
- * and the tail of each document table. See journal/table-salvage.md.
+ * and the tail of each document table. Each table also has a {@link ParitySidecar}. See journal/table-salvage.md.
  */
 final class FileCopies {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileCopies.class);
 
     private final Path copyDirectory;
+    private final Set<Path> tablesBeingEncoded = ConcurrentHashMap.newKeySet();
 
     /** Guarded by this. */
     private long copiedManifestBytes;
@@ -29,6 +30,11 @@ final class FileCopies {
 
     FileCopy getCopy(Path original) {
         return new FileCopy(original, copyDirectory.resolve(original.getFileName() + ".copy"));
+    }
+
+    /** Release 0.2.0 deletes a file of this name together with its table, so a rollback keeps the erasure deadline. */
+    ParitySidecar getSidecar(Path table) {
+        return new ParitySidecar(table, copyDirectory.resolve(table.getFileName() + ".copy.parity"));
     }
 
     /**
@@ -53,29 +59,26 @@ final class FileCopies {
         return wasDifferent;
     }
 
-    /** Like {@link #restoreFile}, but a document table on a sector that cannot be written only stays damaged. */
-    boolean restoreTable(TableFile table) throws IOException {
+    /** Writes the sidecar of an intact {@code table}, and returns false after a failure. Any thread may call it. */
+    boolean writeSidecar(Path table) {
+        if (!tablesBeingEncoded.add(table)) {
+            return true;
+        }
         try {
-            return restoreFile(table.path());
-        } catch (IOException exception) {
-            if (table.isMetadata() || DataDisk.isOutOfSpace(exception)) {
-                throw exception;
+            DurableFiles.createDirectories(copyDirectory);
+            getSidecar(table).writeSidecar();
+            if (Files.notExists(table)) {
+                Files.deleteIfExists(getSidecar(table).path());
             }
-            LOGGER.warn("Cannot restore table {} from its copy: {}", table.path(), exception.toString());
+        } catch (NoSuchFileException exception) {
+            LOGGER.debug("Table {} gets no sidecar, because it was compacted", table, exception);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot write the parity of table {} to {}: {}", table, copyDirectory, exception.toString());
             return false;
+        } finally {
+            tablesBeingEncoded.remove(table);
         }
-    }
-
-    void restoreMetadataTables(LiveFiles files) {
-        try {
-            for (TableFile table : files.tables()) {
-                if (table.isMetadata()) {
-                    var _ = restoreTable(table);
-                }
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        return true;
     }
 
     /** Deletes the copy of an intact {@code file} if it is damaged, so that the next update replaces it. Returns whether it was. */
@@ -85,8 +88,8 @@ final class FileCopies {
     }
 
     /**
-     * Copies the manifest and the new tables, deletes the other copies, and returns whether the manifest was damaged. After a
-     * failure, the next update catches up.
+     * Copies the manifest and the new tables, deletes the copies and sidecars of deleted files, and returns whether the
+     * manifest was damaged. After a failure, the next update catches up.
      */
     synchronized boolean updateCopies(LiveFiles files) {
         boolean wasManifestDamaged = false;
@@ -128,7 +131,7 @@ final class FileCopies {
         files.tables()
                 .forEach(table -> obsoleteCopies.remove(getCopy(table.path()).copy()));
         for (Path copy : obsoleteCopies) {
-            // The table of a running flush or compaction is not live yet.
+            // The table of a running flush or compaction is not live yet. A sidecar stays as long as its table.
             String name = String.valueOf(copy.getFileName()).replaceFirst("\\.copy.*", "");
             if (!name.endsWith(TableFile.SUFFIX) || Files.notExists(copyDirectory.resolveSibling(name))) {
                 Files.deleteIfExists(copy);

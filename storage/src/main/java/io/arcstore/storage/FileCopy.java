@@ -1,7 +1,6 @@
 package io.arcstore.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static io.arcstore.storage.Pages.PAGE_BYTES;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -10,14 +9,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 
 /**
  * A second copy of the end of an immutable or append-only file, or of all of it. It consists of records of a fixed size,
  * each with one page and a checksum, so it repairs the original even if both are damaged, in different pages.
  */
 record FileCopy(Path original, Path copy) {
-    private static final int PAGE_BYTES = 4096;
     /** The checksum, the length of the page and its offset. */
     private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
 
@@ -57,21 +54,25 @@ record FileCopy(Path original, Path copy) {
         if (Files.notExists(original)) {
             return countIntactPages((_, _) -> true) > 0;
         }
-        try (FileChannel channel = FileChannel.open(original)) {
-            return countIntactPages((offset, page) -> !page.equals(readBytes(channel, offset, page.remaining()))) > 0;
+        try (PageFile file = new PageFile(original)) {
+            PagePredicate isDifferent = (offset, page) -> {
+                byte[] actual = file.readPage(offset / PAGE_BYTES);
+                return actual == null
+                        || Files.size(original) < offset + page.remaining()
+                        || !page.equals(ByteBuffer.wrap(actual, 0, page.remaining()));
+            };
+            return countIntactPages(isDifferent) > 0;
         }
     }
 
-    /** Writes each intact page into the original, in place, so that open descriptors see it. A missing original is created. */
+    /** Writes each intact page into the original, which must exist. */
     void restoreOriginal() throws IOException {
-        try (FileChannel channel = FileChannel.open(original, CREATE, WRITE)) {
+        try (PageFile file = new PageFile(original)) {
             var _ = countIntactPages((offset, page) -> {
-                while (page.hasRemaining()) {
-                    channel.write(page, offset + page.position());
-                }
+                file.writePage(offset / PAGE_BYTES, page);
                 return true;
             });
-            channel.force(true);
+            file.syncFile();
         }
     }
 
@@ -103,9 +104,8 @@ record FileCopy(Path original, Path copy) {
         }
     }
 
+    @SuppressWarnings("ByteBufferBackingArray")
     private static int computeChecksum(ByteBuffer record) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(record.slice(Integer.BYTES, RECORD_BYTES - Integer.BYTES));
-        return (int) checksum.getValue();
+        return Pages.computeChecksum(record.array(), Integer.BYTES);
     }
 }

@@ -39,7 +39,7 @@ record IdentityFile(Path directory, String nodeId) {
             if (lines.isEmpty()) {
                 // The owner is unknown, so the directory must not be quarantined and taken over.
                 throw new IOException("cannot identify data directory " + directory + ": each of the files '" + NAME
-                        + "' and '" + COPY_NAME + "' is missing or does not match its checksum");
+                        + "' and '" + COPY_NAME + "' is missing, is unreadable or does not match its checksum");
             }
             LOGGER.warn("Damaged file: {} is replaced by its copy. Check the disk.", directory.resolve(NAME));
         }

@@ -77,9 +77,14 @@ final class RocksCursor implements DocumentCursor {
             }
             return position;
         } catch (RocksDBException exception) {
-            failure = database.reportFailure(exception);
-            throw failure;
+            if (!database.restoreAfterFailure(exception)) {
+                failure = database.reportFailure(exception);
+                throw failure;
+            }
         }
+        reopenIterator();
+        pendingBoundary = boundary != null ? boundary : getBoundaryAfter(getPosition());
+        return advance();
     }
 
     @Override
@@ -113,6 +118,16 @@ final class RocksCursor implements DocumentCursor {
         return Objects.requireNonNull(position, "the cursor is not at a document");
     }
 
+    /** Returns the boundary from which a seek continues the scan after the document at {@code current}. */
+    private Position getBoundaryAfter(Position current) {
+        return isDescending ? current : current.getSuccessor();
+    }
+
+    private void reopenIterator() {
+        iterator.close();
+        iterator = database.rocks().newIterator(readOptions);
+    }
+
     /** Seeks the boundary {@code origin}, or steps on from the document at {@code origin}. */
     private @Nullable Position moveIterator(Position origin, boolean isSeek) throws RocksDBException {
         try {
@@ -122,9 +137,9 @@ final class RocksCursor implements DocumentCursor {
                 throw exception;
             }
         }
-        iterator.close();
-        iterator = database.rocks().newIterator(readOptions.setMaxSkippableInternalKeys(0));
-        Position found = seekBoundary(isSeek || isDescending ? origin : origin.getSuccessor());
+        readOptions.setMaxSkippableInternalKeys(0);
+        reopenIterator();
+        Position found = seekBoundary(isSeek ? origin : getBoundaryAfter(origin));
         Interval skipped = isDescending
                 ? new Interval(found == null ? interval.start() : found, origin)
                 : new Interval(origin, found == null ? interval.end() : found.getSuccessor());

@@ -41,6 +41,7 @@ final class RocksDatabase implements AutoCloseable {
     private final Path directory;
     private final DataDisk disk;
     private final FileCopies copies;
+    private final TableRestorer restorer;
     private final RocksOptions options;
     private final DBOptions databaseOptions;
     private final List<ColumnFamilyDescriptor> families;
@@ -63,7 +64,8 @@ final class RocksDatabase implements AutoCloseable {
         this.directory = directory;
         this.disk = disk;
         copies = new FileCopies(directory);
-        listener = new RocksEventListener(copies);
+        restorer = new TableRestorer(directory, copies);
+        listener = new RocksEventListener(copies, restorer);
         options = new RocksOptions(memoryBudgetBytes, disk.getTotalBytes());
         databaseOptions = options.createDatabaseOptions(isCreationAllowed).setListeners(List.of(listener));
         families = List.of(
@@ -72,7 +74,7 @@ final class RocksDatabase implements AutoCloseable {
         writeOptions = options.createWriteOptions();
     }
 
-    /** @param damagedTableConsumer receives the name of each table that cannot be opened or repaired by its copy */
+    /** @param damagedTableConsumer receives the name of each table that cannot be opened or restored */
     static RocksDatabase open(
             Path directory,
             DataDisk disk,
@@ -124,6 +126,15 @@ final class RocksDatabase implements AutoCloseable {
 
     FileCopies getCopies() {
         return copies;
+    }
+
+    TableRestorer getRestorer() {
+        return restorer;
+    }
+
+    /** See {@link TableRestorer#restoreAfterFailure}. Every failed read asks this before it reports damage. */
+    boolean restoreAfterFailure(RocksDBException exception) {
+        return restorer.restoreAfterFailure(exception);
     }
 
     /** Returns the shared, reentrant lock that delays a reopening. */
@@ -213,26 +224,25 @@ final class RocksDatabase implements AutoCloseable {
         }
     }
 
-    /** Runs {@code read}. If that meets damage, it restores the metadata tables from their copies and runs it again. */
+    /** Runs {@code read}. If that meets damage, it restores the table and runs it again. */
     <T> T readMetadata(ReadOptions readOptions, MetadataRead<T> read) {
-        for (boolean isRestored = false; ; isRestored = true) {
+        while (true) {
             try (RocksIterator iterator = rocks().newIterator(metadata(), readOptions)) {
                 return read.run(iterator);
             } catch (RocksDBException exception) {
                 if (!RocksErrors.isDamage(exception)) {
                     throw RocksErrors.toFatalError(exception);
                 }
-                if (isRestored) {
+                if (!restoreAfterFailure(exception)) {
                     throw new CorruptDataException(
                             "the metadata and its copy are damaged: " + exception.getMessage(), exception);
                 }
-                copies.restoreMetadataTables(listLiveFiles());
             }
         }
     }
 
     /**
-     * Aborts and prevents all compactions, until {@link #resumeCompactions} or a reopening. Meanwhile the size of level 0
+     * Aborts and prevents all compactions, until {@link #resumeCompactions}. Meanwhile the size of level 0
      * does not stall writes.
      */
     void suspendCompactions() throws RocksDBException {
@@ -247,9 +257,9 @@ final class RocksDatabase implements AutoCloseable {
 
     /**
      * Closes the database, removes document tables from its manifest, and opens it again. The memtables must be flushed, and
-     * the compactions suspended. {@code onReopened} runs before any other thread gets access.
+     * the compactions suspended, which they stay. {@code onReopened} runs before any other thread gets access.
      */
-    void reopenWithoutTables(Set<String> names, Runnable onReopened) throws IOException {
+    void reopenWithoutTables(Set<String> names, Runnable onReopened) throws IOException, RocksDBException {
         synchronized (copyUpdateMonitor) {
             lock.writeLock().lock();
             try {
@@ -262,8 +272,14 @@ final class RocksDatabase implements AutoCloseable {
                 }
                 closeHandles();
                 var _ = copies.restoreManifest(files.manifest());
+                for (TableFile table : files.tables()) {
+                    if (table.isMetadata() && Files.notExists(table.path())) {
+                        var _ = restorer.restoreLiveTable(table);
+                    }
+                }
                 disk.runWithSpace(() -> RocksManifest.writeWithoutTables(files, tables, files.manifest()));
                 disk.runWithSpace(this::openHandles);
+                suspendCompactions();
                 onReopened.run();
             } finally {
                 lock.writeLock().unlock();
@@ -296,7 +312,7 @@ final class RocksDatabase implements AutoCloseable {
 
     private void recoverFiles(boolean isCreationAllowed, Consumer<String> damagedTableConsumer) throws IOException {
         try {
-            Set<Path> unopenableTables = TableReader.findUnopenableTables(directory, copies);
+            Set<Path> unopenableTables = TableReader.restoreUnopenableTables(directory, copies, restorer);
             if (!RocksManifest.repairManifest(directory, copies) && !isCreationAllowed) {
                 throw new CorruptDataException(
                         "the document store in " + directory + " is missing, or has no manifest");
@@ -305,11 +321,9 @@ final class RocksDatabase implements AutoCloseable {
             DurableFiles.deleteDirectory(directory.resolve(ShadowDatabase.DIRECTORY_NAME));
             openHandles();
             for (TableFile table : listLiveFiles().tables()) {
-                if (unopenableTables.contains(table.path()) || Files.notExists(table.path())) {
-                    var _ = copies.restoreTable(table);
-                    if (!TableReader.isIntact(table)) {
-                        damagedTableConsumer.accept(table.getName());
-                    }
+                if (unopenableTables.contains(table.path())
+                        || (Files.notExists(table.path()) && !restorer.restoreLiveTable(table))) {
+                    damagedTableConsumer.accept(table.getName());
                 }
             }
         } catch (RocksDBException exception) {
@@ -333,7 +347,8 @@ final class RocksDatabase implements AutoCloseable {
         rocks.close();
     }
 
-    private void setAutomaticCompaction(boolean isEnabled) throws RocksDBException {
+    /** While automatic compactions are disabled, their backlog stalls no write. */
+    void setAutomaticCompaction(boolean isEnabled) throws RocksDBException {
         for (ColumnFamilyHandle family : List.of(documents(), metadata())) {
             try {
                 rocks().setOptions(

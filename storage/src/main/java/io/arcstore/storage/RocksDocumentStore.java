@@ -26,7 +26,8 @@ import org.rocksdb.RocksDBException;
  * RocksDB on the calling thread, so a write stall or a slow disk only delays callbacks.
  *
  * <p>The {@link StoreWriter} orders writes, snapshots and flushes. Snapshot reads and usage measurements run on one more
- * thread, so they never occupy a reader. A read task that throws is a fatal error. Damage goes to the {@link Salvager}.
+ * thread, so they never occupy a reader. A read task that throws is a fatal error.
+ * Damage goes to the {@link TableRestorer}, and then to the {@link Salvager}.
  */
 public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     /** Cold reads wait for the disk, so there are more readers than cores. Idle threads exit. */
@@ -42,6 +43,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private final StoreSpaceMonitor spaceMonitor;
     private final StoreWriter writer;
     private final Salvager salvager;
+    private final FileVerifier verifier;
     private final WorkerPool copier;
     private final WorkerPool readers;
     private final WorkerPool bulkReader;
@@ -72,6 +74,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         copier = new WorkerPool("arcstore-file-copier", 1, dispatcher);
         writer = new StoreWriter(database, memoryBudgetBytes, usage, reclaimer, spaceMonitor, bulkReader, dispatcher);
         salvager = new Salvager(database, writer, dispatcher);
+        verifier = new FileVerifier(database, salvager, dispatcher);
         importer = new RocksImporter(
                 database,
                 disk,
@@ -195,7 +198,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
 
     @Override
     public void verifyFiles(long bytesPerSecond, IntConsumer callback) {
-        salvager.verifyFiles(bytesPerSecond, callback);
+        verifier.verifyFiles(bytesPerSecond, callback);
     }
 
     /** Stops every thread. Batches that were not flushed may be lost, as in a crash: the log still has them. */
@@ -205,6 +208,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         if (!isClosed.getAndSet(true)) {
             database.cancelBackgroundWork();
             spaceMonitor.close();
+            verifier.close();
             salvager.close();
             readers.close();
             bulkReader.close();
@@ -243,6 +247,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                 copier.submitTask(() -> {
                     isCopyUpdateQueued.set(false);
                     var _ = database.updateCopies();
+                    verifier.writeMissingSidecars();
                 });
             }
         }

@@ -19,12 +19,13 @@ import org.rocksdb.TableFileCreationReason;
 import org.rocksdb.TableFileDeletionInfo;
 
 /**
- * Copies each table before the manifest names it, and passes on the results of the background jobs, whose failures RocksDB
- * ignores without its paranoid checks. It does not use
+ * Writes the copy and the sidecar of each table before the manifest names it, and passes on the results of the
+ * background jobs, whose failures RocksDB ignores without its paranoid checks. It does not use
  * {@code onBackgroundError}, because the Java binding has no constant for a flush without a write-ahead log.
  */
 final class RocksEventListener extends AbstractEventListener {
     private final FileCopies copies;
+    private final TableRestorer restorer;
     /** A job writes one table at a time. */
     private final Map<Integer, File> unfinishedTablesByJobId = new ConcurrentHashMap<>();
 
@@ -41,7 +42,7 @@ final class RocksEventListener extends AbstractEventListener {
         void onFailure(RocksDBException exception);
     }
 
-    RocksEventListener(FileCopies copies) {
+    RocksEventListener(FileCopies copies, TableRestorer restorer) {
         super(
                 EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED,
                 EnabledEventCallback.ON_TABLE_FILE_CREATED,
@@ -50,6 +51,7 @@ final class RocksEventListener extends AbstractEventListener {
                 EnabledEventCallback.ON_COMPACTION_COMPLETED,
                 EnabledEventCallback.ON_EXTERNAL_FILE_INGESTED);
         this.copies = copies;
+        this.restorer = restorer;
     }
 
     /** Earlier events are dropped. A failed job is repeated. */
@@ -85,6 +87,7 @@ final class RocksEventListener extends AbstractEventListener {
             copies.copyTable(
                     Path.of(creation.getFilePath()),
                     !creation.getColumnFamilyName().equals("default"));
+            var _ = copies.writeSidecar(Path.of(creation.getFilePath()));
         } else if (creation.getReason() == TableFileCreationReason.FLUSH) {
             reportIfFailure(result);
         }
@@ -106,7 +109,10 @@ final class RocksEventListener extends AbstractEventListener {
         if (RocksErrors.hasStatus(result, Status.Code.Ok)) {
             reportFilesChanged();
         } else if (RocksErrors.isDamage(result)) {
-            reportDamage(result);
+            // RocksDB repeats the compaction.
+            if (!restorer.restoreAfterFailure(result)) {
+                reportDamage(result);
+            }
         } else {
             reportIfFailure(result);
         }

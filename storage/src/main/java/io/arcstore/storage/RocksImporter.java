@@ -174,6 +174,9 @@ final class RocksImporter implements AutoCloseable {
                         .ingestExternalFile(database.documents(), List.of(file.toString()), options.setMoveFiles(true));
                 return List.of();
             } catch (RocksDBException exception) {
+                if (database.restoreAfterFailure(exception)) {
+                    return ingestFile();
+                }
                 database.reportDamageOrThrow(exception);
             }
             List<KeyRange> lostRanges = List.of();

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -41,10 +42,13 @@ final class RocksManifest {
      */
     static boolean repairManifest(Path directory, FileCopies copies) throws IOException {
         Path pointer = directory.resolve(POINTER_FILE);
-        String content = Files.notExists(pointer) ? "" : new String(Files.readAllBytes(pointer), UTF_8);
+        String content = readPointer(pointer);
         if (content.matches(PREFIX + "[0-9]+\n")) {
             Path manifest = directory.resolve(content.strip());
             if (copies.getCopy(manifest).differsFromOriginal()) {
+                if (Files.notExists(manifest)) {
+                    Files.createFile(manifest);
+                }
                 var _ = copies.restoreFile(manifest);
             }
             if (Files.exists(manifest)) {
@@ -60,6 +64,14 @@ final class RocksManifest {
         writePointer(manifests.getFirst());
         LOGGER.warn("Damaged file: {} was rewritten. Check the disk.", pointer);
         return true;
+    }
+
+    private static String readPointer(Path pointer) throws IOException {
+        try {
+            return DurableFiles.readText(pointer);
+        } catch (CorruptDataException | NoSuchFileException _) {
+            return "";
+        }
     }
 
     static void writePointer(Path manifest) throws IOException {

@@ -37,6 +37,9 @@ final class RocksView implements StoreView, AutoCloseable {
             byte[] value = database.rocks().get(snapshot.getReadOptions(), RecordCodec.encodeKey(keyPrefix, position));
             return value == null ? null : RecordCodec.decodeDocument(position, value, value.length);
         } catch (RocksDBException exception) {
+            if (database.restoreAfterFailure(exception)) {
+                return findDocument(keyPrefix, position);
+            }
             throw database.reportFailure(exception);
         }
     }
@@ -52,6 +55,11 @@ final class RocksView implements StoreView, AutoCloseable {
         return snapshot.hasMarks()
                 ? new MarkCheckingCursor(cursor, getMarks(), new KeyRange(keyPrefix, interval), isDescending)
                 : cursor;
+    }
+
+    @Override
+    public DocumentCursor openCursorIgnoringMarks(int keyPrefix, Interval interval) {
+        return openRocksCursor(keyPrefix, interval, false);
     }
 
     @Override

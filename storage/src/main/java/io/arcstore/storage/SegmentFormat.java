@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
 final class SegmentFormat {
     static final int VERSION = 2;
     static final int MAX_RECORD_BYTES = 64 << 20;
-    static final int BLOCK_BYTES = 4096;
+    static final int BLOCK_BYTES = Pages.PAGE_BYTES;
     static final int HEADER_BLOCKS = 2;
     static final int STRIPE_BLOCKS = 16;
 
@@ -69,11 +69,7 @@ final class SegmentFormat {
     /** Both blocks come from {@link ByteBuffer#allocate}. */
     @SuppressWarnings("ByteBufferBackingArray")
     static void xorBody(ByteBuffer targetBlock, ByteBuffer sourceBlock) {
-        byte[] target = targetBlock.array();
-        byte[] source = sourceBlock.array();
-        for (int offset = BODY_OFFSET; offset < BLOCK_BYTES; offset++) {
-            target[offset] ^= source[offset];
-        }
+        Pages.xorPage(targetBlock.array(), sourceBlock.array(), BODY_OFFSET);
     }
 
     /** Sets the kind and the checksum of {@code block}, a heap buffer whose body is complete. */

@@ -98,6 +98,9 @@ final class SizeReader implements AutoCloseable {
         try {
             return database.rocks().get(readOptions, key, NO_BYTES);
         } catch (RocksDBException exception) {
+            if (database.restoreAfterFailure(exception)) {
+                return readValueLength(key);
+            }
             database.reportDamageOrThrow(exception);
             return UNREADABLE;
         }

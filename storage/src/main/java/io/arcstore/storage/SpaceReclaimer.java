@@ -158,7 +158,9 @@ final class SpaceReclaimer implements AutoCloseable {
                 ranges.clear();
             }
         } catch (RocksDBException exception) {
-            if (!DataDisk.isOutOfSpace(exception) && !RocksErrors.hasStatus(exception, Status.Code.Incomplete)) {
+            if (!DataDisk.isOutOfSpace(exception)
+                    && !RocksErrors.hasStatus(exception, Status.Code.Incomplete)
+                    && !database.restoreAfterFailure(exception)) {
                 database.reportDamageOrThrow(exception);
             }
         } finally {

@@ -1,7 +1,7 @@
 package io.arcstore.storage;
 
 /**
- * The disk space that the document store uses and needs.
+ * The disk space that the document store uses and needs. The sizes of tables include their sidecars.
  *
  * @param compressionRatio the logical bytes per byte of a table file
  * @param flushBytes what a flush of all memtables and a compaction of the metadata write

@@ -131,10 +131,11 @@ final class StoreSpaceMonitor implements AutoCloseable {
         reclaimer.reportGarbage(Horizon.measureHorizon(rocks), tables.fileBytes(), garbageBytes);
         long metadataBytes = rocks.getLongProperty(metadata, "rocksdb.live-sst-files-size");
         return new StoreFootprint(
-                tables.fileBytes(),
+                ParitySidecar.addSidecarBytes(tables.fileBytes()),
                 tables.getCompressionRatio(),
-                rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables") + metadataBytes,
-                database.options().getCompactionBytes(tables),
+                ParitySidecar.addSidecarBytes(
+                        rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables") + metadataBytes),
+                ParitySidecar.addSidecarBytes(database.options().getCompactionBytes(tables)),
                 database.measureWrittenBytes(),
                 isFlushDue
                         || reclaimer.isBusy()

@@ -23,6 +23,10 @@ record TableFile(Path path, boolean isMetadata, int level, long byteCount, KeySp
     }
 
     long getNumber() {
-        return Long.parseLong(getName().replace(SUFFIX, ""));
+        return parseNumber(path);
+    }
+
+    static long parseNumber(Path table) {
+        return Long.parseLong(String.valueOf(table.getFileName()).replace(SUFFIX, ""));
     }
 }

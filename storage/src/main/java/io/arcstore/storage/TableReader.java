@@ -36,10 +36,11 @@ final class TableReader implements AutoCloseable {
     }
 
     /**
-     * Returns the files in {@code directory} that damage keeps from opening, and changes none. It throws for any other cause,
-     * such as a denied access or a newer format, which RocksDB would ignore until a read needs the file.
+     * Restores the tables in {@code directory} that damage keeps from opening, and returns those that stay damaged. It throws for
+     * any other cause, such as a denied access or a newer format, which RocksDB would ignore until a read needs the file.
      */
-    static Set<Path> findUnopenableTables(Path directory, FileCopies copies) throws IOException, RocksDBException {
+    static Set<Path> restoreUnopenableTables(Path directory, FileCopies copies, TableRestorer restorer)
+            throws IOException, RocksDBException {
         Set<Path> damagedFiles = new HashSet<>();
         for (Path file : DurableFiles.listFiles(directory, "*" + TableFile.SUFFIX)) {
             try {
@@ -48,25 +49,28 @@ final class TableReader implements AutoCloseable {
                 boolean isDamaged = RocksErrors.isNewerFormat(exception)
                         ? copies.getCopy(file).differsFromOriginal()
                         : RocksErrors.isDamage(exception);
-                if (!isDamaged) {
-                    throw exception;
+                if (!restorer.restoreTable(file)) {
+                    if (!isDamaged) {
+                        throw exception;
+                    }
+                    damagedFiles.add(file);
                 }
-                damagedFiles.add(file);
             }
         }
         return damagedFiles;
     }
 
-    /** Returns whether the disk has every block of {@code file}. Direct reads neither trust nor displace the page cache. */
     static boolean isIntact(TableFile file) throws RocksDBException {
-        if (file.path().toFile().length() != file.byteCount()) {
-            return false;
-        }
+        return file.path().toFile().length() == file.byteCount() && hasIntactBlocks(file.path());
+    }
+
+    /** Returns whether the disk has every block of {@code file}. Direct reads neither trust nor displace the page cache. */
+    static boolean hasIntactBlocks(Path file) throws RocksDBException {
         try {
-            return verifyBlocks(file.path(), true);
+            return verifyBlocks(file, true);
         } catch (RocksDBException _) {
             // Some file systems refuse O_DIRECT. Any other cause recurs.
-            return verifyBlocks(file.path(), false);
+            return verifyBlocks(file, false);
         }
     }
 

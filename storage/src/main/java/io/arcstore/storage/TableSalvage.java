@@ -240,7 +240,7 @@ final class TableSalvage {
             return new Lookup(database.rocks().get(key));
         } catch (RocksDBException exception) {
             RocksErrors.throwUnlessDamage(exception);
-            return null;
+            return database.restoreAfterFailure(exception) ? lookUpKey(key) : null;
         }
     }
 

@@ -32,8 +32,9 @@ record TableStatistics(long fileBytes, long rawBytes, long topLevelBytes) {
                 levels.getFirst().size() + levels.get(baseLevel).size());
     }
 
+    /** Returns the raw bytes per byte of the tables and their sidecars. */
     double getCompressionRatio() {
-        return (rawBytes + PRIOR_BYTES) / (fileBytes + PRIOR_BYTES);
+        return (rawBytes + PRIOR_BYTES) / (ParitySidecar.addSidecarBytes(fileBytes) + PRIOR_BYTES);
     }
 
     /** Estimates the file bytes that a full compaction would free, if the store holds the documents of {@code live}. */

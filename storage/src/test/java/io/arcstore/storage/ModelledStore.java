@@ -20,6 +20,7 @@ import io.arcstore.storage.api.StoreOperation.PutDocument;
 import io.arcstore.storage.api.StoreView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,18 +28,23 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
 
 /** A store, and a model of what was written to it. The arc id of each key prefix is the key prefix. */
 final class ModelledStore extends StoreContract<RocksDocumentStore> implements AutoCloseable {
     static final int KEY_PREFIX_COUNT = 3;
+
+    /** Applies to the documents of {@link #createPuts}. */
+    static final int DOCUMENTS_PER_BLOCK = 16;
 
     private static final Interval WHOLE_KEY_PREFIX = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
 
@@ -101,6 +107,36 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
         return new PutDocument(keyPrefix, keyPrefix, new StoredDocument(position, lastVersion, json));
     }
 
+    /** Returns puts of 1,000 bytes to {@code children} of root 0 in key prefix 0. */
+    List<PutDocument> createPuts(IntStream children) {
+        return children.mapToObj(child -> createPut(0, encodeChild(0, child), 1000))
+                .toList();
+    }
+
+    TableFile writeLastLevelTable(int documentCount) throws RocksDBException {
+        writeChanges(createPuts(IntStream.range(0, documentCount)));
+        assertComplete();
+        flushStore();
+        // RocksDB would soon rewrite a table that was only moved to the last level, or that a snapshot had pinned.
+        writeChanges(List.of());
+        RocksDatabase database = store.getDatabase();
+        try (CompactRangeOptions options = new CompactRangeOptions()) {
+            options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+            database.rocks().compactRange(database.documents(), null, null, options);
+        }
+        flushStore();
+        return listTables(false).getFirst();
+    }
+
+    /** Flushes more tables than level 0 may hold before RocksDB stops writes. Each overlaps the last level. */
+    void overfillLevelZero() {
+        for (int index = 0; index < 50; index++) {
+            writeChanges(createPuts(
+                    IntStream.concat(IntStream.of(0), IntStream.range(10_000 + 50 * index, 10_050 + 50 * index))));
+            flushStore();
+        }
+    }
+
     /** Writes {@code changes} and a metadata record. */
     void writeChanges(List<? extends DocumentChange> changes) {
         changes.forEach(change -> models.get(change.keyPrefix()).applyOperation(change));
@@ -154,12 +190,27 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
                 .toList();
     }
 
+    Path getSidecarPath(Path table) {
+        return new FileCopies(directory).getSidecar(table).path();
+    }
+
+    /** Puts any damage to {@code table} beyond its parity. The store would replace a missing sidecar at once. */
+    void emptySidecar(Path table) throws IOException {
+        Files.write(getSidecarPath(table), new byte[0]);
+    }
+
     long findVersion(int keyPrefix, Position position) {
         return readView(view -> DamageModel.findVersion(view, keyPrefix, position));
     }
 
     List<Long> scanVersions(int keyPrefix, Interval interval, boolean isDescending) {
         return readView(view -> DamageModel.scanVersions(view, keyPrefix, interval, isDescending, null));
+    }
+
+    List<Position> listPositionsIgnoringMarks(int keyPrefix) {
+        return readView(view -> Stream.generate(view.openCursorIgnoringMarks(keyPrefix, Interval.ALL)::advance)
+                .takeWhile(Objects::nonNull)
+                .toList());
     }
 
     /** Asserts that a scan of {@code interval} and a lookup of its start are right, as far as they answer. */

@@ -36,6 +36,7 @@ class SalvageFuzzTest {
 
     private SplittableRandom random;
     private ModelledStore store;
+    private boolean keepsParity;
 
     static IntStream listSeeds() {
         int firstSeed = Integer.getInteger("salvage.firstSeed", 0);
@@ -45,6 +46,17 @@ class SalvageFuzzTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void everyAnswerIsRightOrDamagedAndARepairOfTheMarksRestoresEverything(int seed) throws IOException {
+        runHistory(seed);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void restorationsFromParityBesideSalvagesGiveNoWrongAnswer(int seed) throws IOException {
+        keepsParity = true;
+        runHistory(seed);
+    }
+
+    private void runHistory(int seed) throws IOException {
         random = new SplittableRandom(seed);
         store = new ModelledStore(directory);
         try (var _ = store) {
@@ -114,6 +126,9 @@ class SalvageFuzzTest {
             return;
         }
         Path file = files.get(random.nextInt(files.size()));
+        if (file.toString().endsWith(TableFile.SUFFIX) && !keepsParity) {
+            store.emptySidecar(file);
+        }
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             long size = Math.max(1, channel.size());
             long offset =

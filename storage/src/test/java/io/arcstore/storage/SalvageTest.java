@@ -1,5 +1,6 @@
 package io.arcstore.storage;
 
+import static io.arcstore.storage.ModelledStore.DOCUMENTS_PER_BLOCK;
 import static io.arcstore.storage.ModelledStore.encodeChild;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,13 +25,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDBException;
 
-/** Each test starts with one table of {@link #DOCUMENT_COUNT} documents in the last level. */
+/** Damage beyond parity. Each test starts with one table of {@link #DOCUMENT_COUNT} documents, whose sidecar is empty. */
 class SalvageTest {
     private static final int DOCUMENT_COUNT = 3000;
-    private static final int DOCUMENTS_PER_BLOCK = 16;
 
     @TempDir
     Path directory;
@@ -39,20 +38,10 @@ class SalvageTest {
     private TableFile baseTable;
 
     @BeforeEach
-    void writeBaseTable() throws RocksDBException {
+    void writeBaseTable() throws IOException, RocksDBException {
         store = new ModelledStore(directory);
-        store.writeChanges(createPuts(IntStream.range(0, DOCUMENT_COUNT)));
-        store.assertComplete();
-        store.flushStore();
-        // RocksDB would soon rewrite a table that was only moved to the last level, or that a snapshot had pinned.
-        store.writeChanges(List.of());
-        RocksDatabase database = store.getStore().getDatabase();
-        try (CompactRangeOptions options = new CompactRangeOptions()) {
-            options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
-            database.rocks().compactRange(database.documents(), null, null, options);
-        }
-        store.flushStore();
-        baseTable = store.listTables(false).getFirst();
+        baseTable = store.writeLastLevelTable(DOCUMENT_COUNT);
+        store.emptySidecar(baseTable.path());
         store.restartStore();
     }
 
@@ -83,7 +72,7 @@ class SalvageTest {
     @ValueSource(strings = {"scan", "overwrite", "deletion", "import", "compaction"})
     void anyAccessToTheDamageStartsTheSalvage(String access) throws IOException {
         TestFiles.flipBit(baseTable.path(), baseTable.byteCount() / 2, 0);
-        List<PutDocument> puts = createPuts(IntStream.range(1400, 1600));
+        List<PutDocument> puts = store.createPuts(IntStream.range(1400, 1600));
 
         switch (access) {
             case "scan" ->
@@ -95,19 +84,35 @@ class SalvageTest {
                 store.writeChanges(
                         List.of(new DeleteInterval(0, 0, new Interval(encodeChild(0, 1400), encodeChild(0, 1600)))));
             case "import" -> store.importDocuments(0, puts);
-            default -> {
-                // More tables than level 0 may hold before RocksDB stops writes.
-                for (int index = 0; index < 50; index++) {
-                    store.writeChanges(createPuts(IntStream.concat(
-                            IntStream.of(0), IntStream.range(10_000 + 50 * index, 10_050 + 50 * index))));
-                    store.flushStore();
-                }
-            }
+            default -> store.overfillLevelZero();
         }
 
         store.runUntil(() -> Files.notExists(baseTable.path()));
         assertThat(store.countLostDocuments())
                 .isLessThanOrEqualTo(List.of("scan", "compaction").contains(access) ? DOCUMENTS_PER_BLOCK : 0);
+        store.repairMarks();
+        store.assertComplete();
+    }
+
+    @Test
+    void salvageFinishesWhileLevelZeroIsFullAndItsCompactionMeetsFurtherDamage() throws IOException, RocksDBException {
+        store.getStore().getDatabase().setAutomaticCompaction(false);
+        // RocksDB stops writes at 36 tables. These overlap each other, but not the base table.
+        for (int index = 0; index < 40; index++) {
+            store.writeChanges(IntStream.of(index, 100 + index)
+                    .mapToObj(child -> store.createPut(2, encodeChild(0, child), 20_000))
+                    .toList());
+            store.flushStore();
+        }
+        TableFile newTable = store.listTables(false).getLast();
+        store.emptySidecar(newTable.path());
+        // Only the compaction reads the second block.
+        TestFiles.flipBit(newTable.path(), 30_000, 0);
+        TestFiles.flipBit(baseTable.path(), 1_000_000, 0);
+
+        assertThat(store.scanVersions(0, Interval.ALL, false)).endsWith(DamageModel.DAMAGED);
+
+        store.runUntil(() -> Files.notExists(baseTable.path()) && Files.notExists(newTable.path()));
         store.repairMarks();
         store.assertComplete();
     }
@@ -119,6 +124,7 @@ class SalvageTest {
         store.flushStore();
         TableFile newTable = store.listTables(false).getLast();
         store.restartStore();
+        store.emptySidecar(newTable.path());
         TestFiles.flipBit(newTable.path(), 10, 0);
         var documentImport = store.getStore().startImport(1, 1);
         var document = store.createPut(1, encodeChild(0, 0), 10).document();
@@ -136,7 +142,7 @@ class SalvageTest {
         store.writeChanges(IntStream.range(DOCUMENT_COUNT, 5000)
                 .mapToObj(child -> store.createPut(0, encodeChild(0, child), 1))
                 .toList());
-        store.writeChanges(createPuts(IntStream.range(0, 150).map(index -> 10 * index)));
+        store.writeChanges(store.createPuts(IntStream.range(0, 150).map(index -> 10 * index)));
         store.writeChanges(IntStream.range(0, 150)
                 .mapToObj(index -> new DeleteDocument(0, 0, encodeChild(0, 10 * index + 1)))
                 .toList());
@@ -144,6 +150,7 @@ class SalvageTest {
         store.flushStore();
         TableFile newTable = store.listTables(false).getLast();
         store.close();
+        store.emptySidecar(newTable.path());
         TestFiles.flipBit(newTable.path(), 50_000, 0);
         store.restartStore();
 
@@ -156,6 +163,25 @@ class SalvageTest {
     }
 
     @Test
+    void documentsOfOtherTablesStayReadableUnderTheMarks() throws IOException {
+        store.writeChanges(IntStream.concat(IntStream.of(0), IntStream.range(DOCUMENT_COUNT, DOCUMENT_COUNT + 99))
+                .mapToObj(child -> store.createPut(0, encodeChild(0, child), 100))
+                .toList());
+        store.flushStore();
+        TableFile newTable = store.listTables(false).getLast();
+        store.restartStore();
+        store.emptySidecar(newTable.path());
+        TestFiles.flipBit(newTable.path(), 10, 0);
+
+        store.verifyFiles();
+
+        assertThat(store.countLostDocuments())
+                .as("with false positives of the filter")
+                .isGreaterThan(100);
+        assertThat(store.listPositionsIgnoringMarks(0)).hasSize(DOCUMENT_COUNT);
+    }
+
+    @Test
     void markLeavesOutTheAbsentKeysOfThePreviousBlock() throws IOException {
         List<PutDocument> puts = IntStream.of(1, 5)
                 .mapToObj(child -> store.createPut(1, encodeChild(0, child), 40_000))
@@ -164,6 +190,7 @@ class SalvageTest {
         store.flushStore();
         TableFile newTable = store.listTables(false).getLast();
         store.restartStore();
+        store.emptySidecar(newTable.path());
         TestFiles.flipBit(newTable.path(), 60_000, 0);
 
         store.verifyFiles();
@@ -190,7 +217,7 @@ class SalvageTest {
     @ParameterizedTest
     @ValueSource(strings = {"truncated", "zeroed", "missing"})
     void lostPartOfATableCostsOnlyItsDocuments(String loss) throws IOException {
-        store.writeChanges(createPuts(IntStream.range(2700, 3100)));
+        store.writeChanges(store.createPuts(IntStream.range(2700, 3100)));
         store.flushStore();
         store.close();
         switch (loss) {
@@ -215,7 +242,7 @@ class SalvageTest {
 
     @Test
     void tableThatIsMissingWithItsCopyIsMarkedFromItsFirstToItsLastKey() throws IOException {
-        store.writeChanges(createPuts(IntStream.range(2700, 3100)));
+        store.writeChanges(store.createPuts(IntStream.range(2700, 3100)));
         store.flushStore();
         store.close();
         Files.delete(baseTable.path());
@@ -232,16 +259,21 @@ class SalvageTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void damagedMetadataTablesAreRestored(boolean isRunning) throws IOException {
+        store.verifyFiles();
         List<TableFile> tables = store.listTables(true);
         if (!isRunning) {
             store.close();
         }
         for (TableFile table : tables) {
+            store.emptySidecar(table.path());
             TestFiles.flipBit(table.path(), 10, 0);
         }
 
         if (isRunning) {
-            assertThat(store.verifyFiles()).isEqualTo(tables.size()).isPositive();
+            assertThat(store.verifyFiles())
+                    .as("tables and sidecars")
+                    .isEqualTo(2 * tables.size())
+                    .isPositive();
         }
         store.restartStore();
 
@@ -254,13 +286,16 @@ class SalvageTest {
         store.close();
         TestFiles.flipBit(table.path(), 10, 0);
         TestFiles.flipBit(getCopy(table), 30, 0);
+        store.emptySidecar(table.path());
 
-        assertThatThrownBy(store::restartStore).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(store::restartStore)
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining(table.getName());
     }
 
     @Test
     void eachTableHasItsCopyFromItsCreationToItsDeletion() throws RocksDBException {
-        store.writeChanges(createPuts(IntStream.of(0)));
+        store.writeChanges(store.createPuts(IntStream.of(0)));
 
         store.getStore().getDatabase().rocks().compactRange();
 
@@ -270,6 +305,7 @@ class SalvageTest {
 
     @Test
     void verificationReplacesADamagedCopy() throws IOException {
+        store.verifyFiles();
         byte[] expected = Files.readAllBytes(getCopy(baseTable));
         TestFiles.flipBit(getCopy(baseTable), 30, 0);
 
@@ -282,7 +318,7 @@ class SalvageTest {
     @ValueSource(strings = {"MANIFEST-*", "CURRENT", "OPTIONS-*", "IDENTITY"})
     void flippedBitAnywhereInAControlFileOrItsLossLosesNothing(String glob) throws IOException {
         for (int percent = 0; percent <= 105; percent += 5) {
-            store.writeChanges(createPuts(IntStream.of(percent)));
+            store.writeChanges(store.createPuts(IntStream.of(percent)));
             store.flushStore();
             store.close();
             for (Path file : DurableFiles.listFiles(directory, glob)) {
@@ -315,7 +351,7 @@ class SalvageTest {
     @Test
     void snapshotFromBeforeASalvageRefusesReads() throws IOException {
         StoreSnapshot snapshot = store.getStore().openSnapshot();
-        store.writeChanges(createPuts(IntStream.of(0)));
+        store.writeChanges(store.createPuts(IntStream.of(0)));
         TestFiles.flipBit(baseTable.path(), 1_000_000, 0);
         store.verifyFiles();
         List<Long> versions = new ArrayList<>();
@@ -329,6 +365,7 @@ class SalvageTest {
 
     @Test
     void fastVerificationDoesNotWaitForASlowOne() {
+        store.verifyFiles();
         List<Integer> slowResults = new ArrayList<>();
         store.getStore().verifyFiles(1, slowResults::add);
 
@@ -339,10 +376,5 @@ class SalvageTest {
 
     private Path getCopy(TableFile table) {
         return new FileCopies(directory).getCopy(table.path()).copy();
-    }
-
-    private List<PutDocument> createPuts(IntStream children) {
-        return children.mapToObj(child -> store.createPut(0, encodeChild(0, child), 1000))
-                .toList();
     }
 }

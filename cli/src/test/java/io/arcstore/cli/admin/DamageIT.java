@@ -41,7 +41,7 @@ class DamageIT {
     void backupAndScrubLoseNothingAfterEveryNodeIsDamagedInAnotherBlock() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3)) {
             storeDocuments(cluster);
-            restartWithFlippedBits(cluster, Map.of("n1", 0.2, "n2", 0.45, "n3", 0.7));
+            restartWithFlippedBits(cluster, Map.of("n1", 0.2, "n2", 0.45, "n3", 0.7), true);
 
             String backup = cluster.run("backup", directory.resolve("backup").toString(), "--json")
                     .requireSuccess();
@@ -52,9 +52,12 @@ class DamageIT {
             assertThat(exportDocuments(cluster)).isEqualTo(expectedDocuments);
             try (ArcstoreClient client = cluster.connect()) {
                 assertThat(client.getStatus().nodes()).allSatisfy(node -> {
-                    assertThat(node.getCounters().get("repaired_documents")).isBetween(1L, DOCUMENT_COUNT / 10L);
+                    assertThat(node.getCounters().get("repaired_documents")).isZero();
                     assertThat(node.getCounters().get("snapshots_installed")).isZero();
                 });
+            }
+            for (String nodeId : List.of("n1", "n2", "n3")) {
+                assertThat(cluster.readLog(nodeId)).contains("restored from parity");
             }
             assertThat(cluster.run("cluster", "scrub", "--json").requireSuccess())
                     .contains("\"damaged_file_count\":0", "\"repaired_document_count\":0");
@@ -65,7 +68,7 @@ class DamageIT {
     void singleNodeFailsOnlyTheDamagedKeyRangeUntilTheLossIsAccepted() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 1)) {
             storeDocuments(cluster);
-            restartWithFlippedBits(cluster, Map.of("n1", 0.5));
+            restartWithFlippedBits(cluster, Map.of("n1", 0.5), false);
 
             Set<String> lostCoordinates = findUnreadableCoordinates(cluster);
             CommandResult scrub = cluster.run("cluster", "scrub");
@@ -76,7 +79,7 @@ class DamageIT {
             assertThat(cluster.run("status").requireSuccess()).contains("damaged");
             cluster.run("export").requireFailure(1, "DATA_DAMAGED", "no intact copy exists");
             cluster.run("backup", directory.resolve("backup").toString()).requireFailure(1, "DATA_DAMAGED");
-            restartWithFlippedBits(cluster, Map.of());
+            restartWithFlippedBits(cluster, Map.of(), false);
             assertThat(findUnreadableCoordinates(cluster)).isEqualTo(lostCoordinates);
 
             assertThat(cluster.run("cluster", "scrub", "--accept-loss").requireSuccess())
@@ -135,11 +138,14 @@ class DamageIT {
     }
 
     /** Each offset is a fraction of the size of the file. */
-    private static void restartWithFlippedBits(TestCluster cluster, Map<String, Double> offsetsByNodeId)
-            throws IOException {
+    private static void restartWithFlippedBits(
+            TestCluster cluster, Map<String, Double> offsetsByNodeId, boolean keepsParity) throws IOException {
         cluster.run("cluster", "stop").requireSuccess();
         for (Map.Entry<String, Double> entry : offsetsByNodeId.entrySet()) {
             Path path = findLargestFile(cluster.getDirectory().resolve("nodes").resolve(entry.getKey()));
+            if (!keepsParity) {
+                Files.write(path.resolveSibling("copies/" + path.getFileName() + ".copy.parity"), new byte[0]);
+            }
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
                 long offset = (long) (file.length() * entry.getValue());
                 file.seek(offset);

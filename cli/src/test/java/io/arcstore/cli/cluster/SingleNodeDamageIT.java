@@ -71,8 +71,9 @@ class SingleNodeDamageIT {
             Files.setPosixFilePermissions(path, permissions);
         }
         Path table = findFiles("stores/documents/*.sst").getFirst();
-        Files.delete(findFiles("stores/documents/copies/" + table.getFileName() + "*")
-                .getFirst());
+        for (Path copy : findFiles("stores/documents/copies/" + table.getFileName() + "*")) {
+            Files.delete(copy);
+        }
         flipBit(table, FORMAT_VERSION_DISTANCE);
         assertThat(runFailingStart()).contains(table.toString(), "newer release");
         flipBit(table, FORMAT_VERSION_DISTANCE);

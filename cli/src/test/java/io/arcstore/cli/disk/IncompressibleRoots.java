@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
 
 /** Writes, deletes and verifies roots of 512 KiB that LZ4 cannot compress. */
 final class IncompressibleRoots implements AutoCloseable {
-    private static final int DOCUMENTS_PER_ROOT = 32;
+    static final int DOCUMENTS_PER_ROOT = 32;
+
     private static final int RANDOM_BYTES_PER_DOCUMENT = 12 << 10;
 
     private final ArcstoreClient client;

@@ -46,7 +46,7 @@ record SmallFileSystem(Path path) implements AutoCloseable {
     }
 
     /** Returns the exit code and the output of a failed command, or else an empty string. */
-    private static String runCommand(String... command) throws IOException {
+    static String runCommand(String... command) throws IOException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         int exitCode = process.onExit().join().exitValue();

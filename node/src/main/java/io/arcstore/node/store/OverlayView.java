@@ -65,6 +65,15 @@ final class OverlayView implements StoreView {
     }
 
     @Override
+    public DocumentCursor openCursorIgnoringMarks(int cursorKeyPrefix, Interval interval) {
+        checkKeyPrefix(cursorKeyPrefix);
+        return new MergingCursor(
+                stored.openCursorIgnoringMarks(keyPrefix, interval),
+                documents.subMap(interval.start(), true, interval.end(), false),
+                false);
+    }
+
+    @Override
     public @Nullable Interval findDamagedInterval(int intervalKeyPrefix, Interval interval) {
         return stored.findDamagedInterval(intervalKeyPrefix, interval);
     }

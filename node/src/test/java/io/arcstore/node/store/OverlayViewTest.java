@@ -83,6 +83,11 @@ class OverlayViewTest {
 
     private record MapView(NavigableMap<Position, StoredDocument> documents) implements StoreView {
         @Override
+        public DocumentCursor openCursorIgnoringMarks(int keyPrefix, Interval interval) {
+            return openCursor(keyPrefix, interval, false);
+        }
+
+        @Override
         public Interval findDamagedInterval(int keyPrefix, Interval interval) {
             return null;
         }

@@ -16,6 +16,12 @@ public interface StoreView {
     /** Opens a cursor before the first document of a non-empty {@code interval}, in the given direction. */
     DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending);
 
+    /**
+     * Opens an ascending cursor that also yields the readable documents under marks. The lost content may have overwritten or
+     * deleted those, so they must not be served.
+     */
+    DocumentCursor openCursorIgnoringMarks(int keyPrefix, Interval interval);
+
     /** Returns the lowest part of a non-empty {@code interval} that is marked as damaged, or null. */
     @Nullable
     Interval findDamagedInterval(int keyPrefix, Interval interval);

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 /**
  * Flips bits in the files of several owners of one new root, so that an intact copy of every document remains.
  *
- * <p>Damage at random offsets spares one owner. Damage to all owners hits a different document on each. Those documents
- * hold random text, which compression leaves as it is, so a search finds them without knowledge of the file formats.
+ * <p>Damage at random offsets spares one owner, and takes the parity of each table too, so that its node needs that owner.
+ * Damage to all owners hits a different document on each. Those documents hold random text, which compression leaves as it is, so a search finds them without knowledge of the file formats.
  */
 final class DamageInjector {
     /** More than a block of a table, so that no block holds two of the documents. */
@@ -96,11 +96,11 @@ final class DamageInjector {
             Path dataDirectory = processes.getDataDirectory(nodeId);
             List<Path> tables = new ArrayList<>(StoreFiles.TABLES.listFiles(dataDirectory));
             Collections.shuffle(tables, random);
-            tables.stream()
-                    .limit(MAX_DAMAGED_TABLES)
-                    .forEach(table -> flipBitBefore(
-                            StoreFiles.TABLES,
-                            new Location(table, table.toFile().length())));
+            for (Path table : tables.stream().limit(MAX_DAMAGED_TABLES).toList()) {
+                Location end = new Location(table, table.toFile().length());
+                end.emptySidecar();
+                flipBitBefore(StoreFiles.TABLES, end);
+            }
             // Segments are preallocated and reused, so only the bytes before a recent write are known to be in use.
             StoreFiles.LOG_SEGMENTS
                     .findText(dataDirectory, marker)

@@ -26,6 +26,18 @@ enum StoreFiles {
 
     /** One byte of a file. */
     record Location(Path file, long offset) {
+        /** Empties the parity sidecar of a table. Its node would replace a missing one at once. */
+        void emptySidecar() {
+            Path sidecar = file.resolveSibling("copies/" + file.getFileName() + ".copy.parity");
+            try {
+                Files.write(sidecar, new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
+            } catch (NoSuchFileException _) {
+                // The table was deleted, or has no sidecar yet.
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+
         /** Changes the byte in place, and returns false if it no longer exists. */
         boolean flipBit(int bitIndex) {
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {

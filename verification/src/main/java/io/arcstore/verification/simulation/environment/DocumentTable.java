@@ -50,12 +50,21 @@ public final class DocumentTable implements StoreView {
     }
 
     @Override
+    public DocumentCursor openCursorIgnoringMarks(int keyPrefix, Interval interval) {
+        return removeAllMarks().openCursor(keyPrefix, interval, false);
+    }
+
+    @Override
     public @Nullable Interval findDamagedInterval(int keyPrefix, Interval interval) {
         return marks.stream()
                 .filter(mark -> mark.keyPrefix() == keyPrefix && mark.interval().overlaps(interval))
                 .map(mark -> mark.interval().intersect(interval))
                 .min(Comparator.comparing(Interval::start))
                 .orElse(null);
+    }
+
+    DocumentTable removeAllMarks() {
+        return new DocumentTable(keyPrefixes, List.of());
     }
 
     boolean hasDamage() {

@@ -15,15 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class UnreadableView implements StoreView {
     private final DocumentTable documents;
     private final DocumentTable readableDocuments;
+    private final List<MarkDamaged> unreadable;
     private final Runnable onFailure;
 
     UnreadableView(DocumentTable documents, List<MarkDamaged> unreadable, Runnable onFailure) {
-        DocumentTable marked = documents;
-        for (MarkDamaged mark : unreadable) {
-            marked = marked.apply(mark);
-        }
+        this.unreadable = List.copyOf(unreadable);
         this.documents = documents;
-        this.readableDocuments = marked;
+        this.readableDocuments = markUnreadable(documents);
         this.onFailure = onFailure;
     }
 
@@ -34,7 +32,23 @@ final class UnreadableView implements StoreView {
 
     @Override
     public DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending) {
-        DocumentCursor cursor = readableDocuments.openCursor(keyPrefix, interval, isDescending);
+        return reportFailures(readableDocuments.openCursor(keyPrefix, interval, isDescending));
+    }
+
+    @Override
+    public DocumentCursor openCursorIgnoringMarks(int keyPrefix, Interval interval) {
+        return reportFailures(markUnreadable(documents.removeAllMarks()).openCursor(keyPrefix, interval, false));
+    }
+
+    private DocumentTable markUnreadable(DocumentTable table) {
+        DocumentTable marked = table;
+        for (MarkDamaged mark : unreadable) {
+            marked = marked.apply(mark);
+        }
+        return marked;
+    }
+
+    private DocumentCursor reportFailures(DocumentCursor cursor) {
         return new DocumentCursor() {
             @Override
             public @Nullable Position advance() {
