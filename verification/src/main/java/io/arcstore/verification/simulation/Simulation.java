@@ -41,8 +41,9 @@ public final class Simulation {
     private final FaultInjector faults;
     private List<SubringQuery> maximumQueries = List.of();
     private final DamageInjector damage;
+    private final SlowNodeInjector slowNodes;
 
-    private Simulation(Environment environment, ClusterConfig config, RandomSource random) {
+    private Simulation(Environment environment, ClusterConfig config, RandomSource random, long seed) {
         this.config = config;
         this.random = random;
         this.cluster = SimulatedCluster.initialize(environment, config);
@@ -52,6 +53,7 @@ public final class Simulation {
         this.diskReplacer = new DiskReplacer(cluster, random.fork());
         this.faults = new FaultInjector(cluster, data.getClients(), diskReplacer);
         this.damage = new DamageInjector(cluster, random.fork());
+        this.slowNodes = new SlowNodeInjector(cluster, new RandomSource(~seed));
     }
 
     public static SimulationResult runSeed(long seed) {
@@ -76,7 +78,7 @@ public final class Simulation {
                             "CONFIG",
                             config.nodeCount() + " nodes, " + config.arcCount() + " arcs, " + config.settings() + ", "
                                     + config.options());
-            Simulation simulation = new Simulation(environment, config, random);
+            Simulation simulation = new Simulation(environment, config, random, seed);
             simulation.runLoad();
             simulation.demandProgress();
             simulation.checkResult();
@@ -88,7 +90,7 @@ public final class Simulation {
         return new SimulationResult(seed, environment.trace().getHash(), environment.coverage(), failure);
     }
 
-    /** Without faults, no placement operation and no change of the members may make a call fail. */
+    /** Without faults, no slow node, no placement operation and no change of the members may make a call fail. */
     private void runLoad() {
         boolean hasFaults = random.drawChance(0.88);
         if (!hasFaults || random.drawChance(0.8)) {
@@ -101,10 +103,12 @@ public final class Simulation {
         if (hasFaults) {
             startFaults();
         }
+        slowNodes.start();
         admin.start();
         cluster.runFor(random.drawLogUniform(4 * SECOND, 25 * SECOND));
 
         faults.healCluster();
+        slowNodes.stop();
         damage.stop();
         admin.stop();
         cluster.runFor(SECOND);

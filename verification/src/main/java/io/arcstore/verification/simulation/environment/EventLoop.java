@@ -24,6 +24,7 @@ public final class EventLoop implements Scheduler {
     private boolean isStopped;
     private boolean isPaused;
     private boolean isClockFrozen;
+    private long stallEndNanos;
 
     /** The local time minus the simulated time or, while the clock is frozen, the local time. */
     private long clockNanos;
@@ -58,6 +59,11 @@ public final class EventLoop implements Scheduler {
         scheduleAt(getNanos() + delayNanos, task);
     }
 
+    /** Returns the time of the simulation, which no clock fault affects. */
+    long getSimulatedNanos() {
+        return events.getNanos();
+    }
+
     public Channel createChannel() {
         return new Channel(events, this);
     }
@@ -67,10 +73,12 @@ public final class EventLoop implements Scheduler {
         events.schedule(delayNanos, () -> execute(task));
     }
 
-    /** Runs {@code task} now, unless the process is paused or stopped. */
+    /** Runs {@code task} now, unless the process is paused, stalled or stopped. */
     public void execute(Runnable task) {
         if (isPaused && !isStopped) {
             pausedTasks.add(task);
+        } else if (events.getNanos() < stallEndNanos) {
+            post(stallEndNanos - events.getNanos(), task);
         } else if (!isStopped) {
             try {
                 task.run();
@@ -94,6 +102,11 @@ public final class EventLoop implements Scheduler {
             pausedTasks.forEach(task -> post(random.nextLong(MAX_DISPATCH_NANOS), task));
             pausedTasks.clear();
         }
+    }
+
+    /** Runs no task for {@code durationNanos}, independently of {@link #setPaused}. */
+    public void stallFor(long durationNanos) {
+        stallEndNanos = Math.max(stallEndNanos, events.getNanos() + durationNanos);
     }
 
     public void setClockFrozen(boolean shouldFreeze) {

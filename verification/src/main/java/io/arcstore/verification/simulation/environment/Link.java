@@ -6,13 +6,15 @@ import java.util.List;
 /** One direction between two hosts. While it is blocked, what arrives is dropped or buffered. */
 final class Link {
     final String name;
+    final NetworkInterface sender;
     private final EventQueue events;
     private final List<Runnable> bufferedArrivals = new ArrayList<>();
     private int droppingBlockCount;
     private int bufferingBlockCount;
     private long lastArrivalNanos;
 
-    Link(String name, EventQueue events) {
+    Link(String name, NetworkInterface sender, EventQueue events) {
+        this.sender = sender;
         this.name = name;
         this.events = events;
     }

@@ -29,6 +29,7 @@ public final class Network {
     final RandomSource random;
     private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
     private final Map<String, Map<String, Link>> links = new HashMap<>();
+    private final Map<String, NetworkInterface> interfaces = new HashMap<>();
     private final List<MessageHold> holds = new ArrayList<>();
     private final List<Consumer<Envelope>> observers = new ArrayList<>();
     private Function<Request, Consumer<Response>> callObserver = _ -> _ -> {};
@@ -59,6 +60,10 @@ public final class Network {
         if (topology != null) {
             topologyObserver.accept(nodeId, topology);
         }
+    }
+
+    public NetworkInterface getInterface(String hostId) {
+        return interfaces.computeIfAbsent(hostId, _ -> new NetworkInterface());
     }
 
     public NetworkConditions getConditions() {
@@ -139,7 +144,9 @@ public final class Network {
 
     Link getLink(String senderId, String receiverId) {
         return links.computeIfAbsent(senderId, _ -> new HashMap<>())
-                .computeIfAbsent(receiverId, _ -> new Link(senderId + ">" + receiverId, environment.events()));
+                .computeIfAbsent(
+                        receiverId,
+                        _ -> new Link(senderId + ">" + receiverId, getInterface(senderId), environment.events()));
     }
 
     /** Shows a message to the observers, and returns whether a hold has taken over its {@code delivery}. */
@@ -178,7 +185,7 @@ public final class Network {
     void transmit(Link link, Runnable arrival) {
         long extraDelayNanos = conditions.drawExtraDelay(random);
         if (extraDelayNanos == 0) {
-            link.sendInOrder(conditions.drawDelay(random), true, arrival);
+            link.sendInOrder(conditions.drawDelay(random) + link.sender.drawDelay(random), true, arrival);
         } else {
             environment.coverage().increment("frames_reordered");
             link.send(extraDelayNanos, true, arrival);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedDisk {
     private static final long MIN_LATENCY_NANOS = 20 * MICROSECOND;
     private static final long HEALTHY_MAX_LATENCY_NANOS = 2000 * MICROSECOND;
+    private static final int OPERATIONS_PER_SYNC = 3;
 
     final EventLoop loop;
     final RandomSource random;
@@ -20,6 +21,9 @@ public final class SimulatedDisk {
     private long addedLatencyNanos;
     private long storeBytesPerSecond;
     private long storeIdleNanos;
+    private long operationNanos;
+    private long deviceIdleNanos;
+    private long lastSyncEndNanos;
     private boolean isFull;
     private boolean dropsAllUnsyncedWrites;
     private @Nullable Runnable onSyncFailure;
@@ -61,6 +65,13 @@ public final class SimulatedDisk {
     public void setStoreBytesPerSecond(long bytesPerSecond) {
         storeBytesPerSecond = bytesPerSecond;
         storeIdleNanos = loop.getNanos();
+    }
+
+    /** Limits the operations of both stores together; 0 removes the limit. */
+    public void setOperationsPerSecond(int operationsPerSecond) {
+        operationNanos = operationsPerSecond == 0 ? 0 : EventQueue.SECOND / operationsPerSecond;
+        deviceIdleNanos = loop.getSimulatedNanos();
+        lastSyncEndNanos = deviceIdleNanos;
     }
 
     /** While the log is hung, no append completes. */
@@ -106,11 +117,17 @@ public final class SimulatedDisk {
     }
 
     void completeLogSync(Runnable completion) {
-        logCompletions.post(drawLatency(), () -> finishSync(completion));
+        long nowNanos = loop.getSimulatedNanos();
+        // Appends share a sync that has not started yet.
+        if (lastSyncEndNanos - OPERATIONS_PER_SYNC * operationNanos <= nowNanos) {
+            lastSyncEndNanos = nowNanos + enqueueOperations(OPERATIONS_PER_SYNC);
+        }
+        logCompletions.post(lastSyncEndNanos - nowNanos + drawLatency(), () -> finishSync(completion));
     }
 
     void completeStoreSync(Runnable completion) {
-        storeCompletions.post(4 * drawLatency(), () -> finishSync(completion));
+        storeCompletions.post(
+                enqueueOperations(4 * OPERATIONS_PER_SYNC) + 4 * drawLatency(), () -> finishSync(completion));
     }
 
     void completeStoreWrite(long documentBytes, Runnable completion) {
@@ -121,6 +138,13 @@ public final class SimulatedDisk {
             storeIdleNanos = loop.getNanos() + queueNanos;
         }
         storeCompletions.post(queueNanos + drawLatency(), completion);
+    }
+
+    /** Returns the time until a capped device has completed {@code operationCount} more operations. */
+    private long enqueueOperations(int operationCount) {
+        long nowNanos = loop.getSimulatedNanos();
+        deviceIdleNanos = Math.max(deviceIdleNanos, nowNanos) + operationCount * operationNanos;
+        return deviceIdleNanos - nowNanos;
     }
 
     private void finishSync(Runnable completion) {
