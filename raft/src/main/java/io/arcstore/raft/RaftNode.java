@@ -181,6 +181,9 @@ public final class RaftNode {
             leader.onPeerChanged(nodeId, hasRestarted);
         } else if (hasRestarted) {
             forgetLeader(nodeId);
+        } else if (hasState && !isReachable(nodeId) && leaderId != null && isReachable(leaderId)) {
+            // An idle leader applies its silence timeout only after a message, and only it can demote nodeId.
+            follower.acknowledge(leaderId);
         }
         election.resetBackoff();
     }

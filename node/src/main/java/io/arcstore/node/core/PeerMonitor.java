@@ -25,6 +25,8 @@ public final class PeerMonitor {
     /** A peer that only ever replies has lost its timers, and so cannot do the work of a leader. */
     private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final long MAX_DETECTION_NANOS = 2 * (ActivityTimer.IDLE_INTERVAL_NANOS + SILENCE_TIMEOUT_NANOS);
+
     /** How long a peer is reachable before it is given leaderships, so that a flapping node is not. */
     private static final long STABLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -46,6 +48,9 @@ public final class PeerMonitor {
         NodeHealth health = NodeHealth.HEALTHY;
         long reachabilityChangeNanos;
         long lastFrameNanos;
+        /** Unlike {@link #lastFrameNanos}, it does not move when the timeouts restart. */
+        long lastHeardNanos;
+
         long lastHeartbeatNanos;
         long incarnation;
         long leadershipDigest;
@@ -132,6 +137,7 @@ public final class PeerMonitor {
     public void onFrame(String peerId, long incarnation) {
         Peer peer = getPeer(peerId);
         peer.lastFrameNanos = scheduler.getNanos();
+        peer.lastHeardNanos = peer.lastFrameNanos;
         boolean hasRestarted = peer.incarnation != 0 && peer.incarnation != incarnation;
         peer.incarnation = incarnation;
         if (hasRestarted) {
@@ -196,7 +202,9 @@ public final class PeerMonitor {
         long nowNanos = scheduler.getNanos();
         boolean isReachable = peer.isHeard && peer.isHearingThisNode && !peer.health.isDiskStalled();
         if (isReachable != peer.state.isReachable()) {
-            peer.reachabilityChangeNanos = nowNanos;
+            // The absence counts from the last frame, because an idle node notices it several seconds later.
+            peer.reachabilityChangeNanos =
+                    isReachable ? nowNanos : Math.max(peer.lastHeardNanos, nowNanos - MAX_DETECTION_NANOS);
             if (peer.isSharingArc) {
                 LOGGER.info("peer {} is {}", peer.id, isReachable ? "reachable" : "unreachable");
             }

@@ -5,6 +5,9 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
+import io.arcstore.raft.RaftNode;
+import io.arcstore.raft.Voter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +67,32 @@ class IdleNodesTest extends Scenario {
         cluster.runFor(8 * SECOND);
 
         assertThat(inspector.findLeader(ARC_ID)).isIn("n2", "n3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1000, 2000})
+    void idleLeaderDemotesASilentFollowerOnTime(long delayMillis) {
+        cluster.runFor(delayMillis * MILLISECOND);
+        enableUntilHealed(cluster.getNode("n3")::setPaused);
+
+        cluster.runFor(DEMOTION_NANOS + 500 * MILLISECOND);
+
+        assertThat(getLeaderRaft().getLog().getMembership().voters()).contains(new Voter("n3", Voter.DEMOTED));
+    }
+
+    @Test
+    void activeFollowerWakesItsIdleLeaderWhenAnotherFallsSilent() {
+        client.getProcess().getRouter().callNode("n2", new Request.Probe(ARC_ID), SECOND, _ -> {});
+        cluster.runFor(500 * MILLISECOND);
+        enableUntilHealed(cluster.getNode("n3")::setPaused);
+
+        cluster.runFor(1200 * MILLISECOND);
+
+        assertThat(getLeaderRaft().getLiveVoters()).containsExactly("n1", "n2");
+    }
+
+    private RaftNode getLeaderRaft() {
+        return inspector.findReplica("n1", ARC_ID).getRaft();
     }
 
     private long measureWriteNanos() {
