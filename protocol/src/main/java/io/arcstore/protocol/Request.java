@@ -62,7 +62,7 @@ public sealed interface Request
      * write, to the arc that contains its first mutation, until that arc answers SPANS_ARCS: this proves that no
      * single-arc attempt has been or will be applied.
      *
-     * @param lowWatermark a log index of the arc that the sender saw before the first unanswered attempt, or 0. Whenever
+     * @param lowWatermark a log index of the arc that the sender saw before the first unanswered attempt, or {@link #NO_LOW_WATERMARK}. Whenever
      *     an attempt goes to a different arc than the one before, the sender lowers it to that arc's
      *     {@link Arc#firstIndex} at most. On STALE_FLOOR the sender takes the index of the refusal and retries, unless
      *     {@code isRetry}, in which case the outcome is unknown.
@@ -79,7 +79,14 @@ public sealed interface Request
             boolean isCrossArc,
             Position root,
             List<Mutation> mutations)
-            implements Request {}
+            implements Request {
+        /** Is below the evicted index of every arc, so the attempt is never applied, and its refusal supplies a log index. */
+        public static final long NO_LOW_WATERMARK = -1;
+
+        public boolean canTakeEffect() {
+            return lowWatermark != NO_LOW_WATERMARK;
+        }
+    }
 
     /**
      * Asks any node for a {@link Response.TopologyResult} since {@code baseEpoch}. Its epoch may be older than that.

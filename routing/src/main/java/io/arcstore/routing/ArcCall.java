@@ -47,7 +47,8 @@ abstract class ArcCall extends Call {
 
     /** Returns whether an attempt is pending, was lost, or was answered with OUTCOME_UNKNOWN. */
     final boolean mayBeApplied() {
-        return hasUnansweredAttempt || !pendingAttempts.isEmpty();
+        return hasUnansweredAttempt
+                || (!pendingAttempts.isEmpty() && pendingAttempts.stream().anyMatch(Attempt::canTakeEffect));
     }
 
     /** Returns whether an attempt was lost or answered with OUTCOME_UNKNOWN, so that no answer will settle it. */
@@ -132,7 +133,7 @@ abstract class ArcCall extends Call {
     final void onFailure(Attempt attempt, boolean mayHaveArrived) {
         lastProblem = attempt.peer.describeFailure(mayHaveArrived);
         if (mayHaveArrived) {
-            hasUnansweredAttempt = true;
+            hasUnansweredAttempt |= attempt.canTakeEffect();
             recordContact(attempt);
         }
     }
@@ -149,6 +150,9 @@ abstract class ArcCall extends Call {
 
     private void learnProgress(Attempt attempt, Route route, long topologyEpoch, long appliedIndex, long nowNanos) {
         route.lowWatermark = Math.max(route.lowWatermark, appliedIndex);
+        if (appliedIndex > 0) {
+            route.lowWatermarkNanos = nowNanos;
+        }
         if (topologyEpoch > context.table().getEpoch()) {
             context.monitor().refreshTopology(attempt.peer, nowNanos);
         }

@@ -27,4 +27,8 @@ final class Attempt {
         this.arc = arc;
         this.sentNanos = sentNanos;
     }
+
+    boolean canTakeEffect() {
+        return !(request instanceof Request.Write write) || write.canTakeEffect();
+    }
 }

@@ -11,6 +11,9 @@ final class Route {
     /** The highest log index of the arc that a response or its descriptor has shown. */
     long lowWatermark;
 
+    /** When a response last showed a log index of the arc. */
+    long lowWatermarkNanos = Long.MIN_VALUE / 2;
+
     @Nullable
     String leader;
     /** The owner that reads try first: the leader, unless that has refused a read. */

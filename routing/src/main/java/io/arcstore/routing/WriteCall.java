@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While {@link #mayBeApplied}, the low watermark never rises, a single-arc write stays one, and only a result or a final
  * refusal is reported. An attempt that was never sent, or whose refusal has arrived, does not count: it had no effect.
+ *
+ * <p>An unanswered attempt with a stale low watermark cannot be retried. So without a recent one, attempts carry {@link
+ * Request.Write#NO_LOW_WATERMARK} until any owner has answered.
  */
 final class WriteCall extends ArcCall {
     private static final long NO_ARC = -1;
 
-    /** Until this age, a call with a stale low watermark waits for its pending attempts instead of ending with OUTCOME_UNKNOWN. */
-    private static final long STALE_LOW_WATERMARK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** With the default timeout added, this is the 30 s for which an arc keeps results when it is short of memory. */
+    private static final long MAX_LOW_WATERMARK_AGE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private final RequestId id;
     private final WritePlan plan;
@@ -57,7 +60,9 @@ final class WriteCall extends ArcCall {
         if (lowWatermarkArcId != NO_ARC && lowWatermarkArcId != arc.id()) {
             lowWatermark = Math.min(lowWatermark, arc.firstIndex());
         } else if (!isRetry) {
-            lowWatermark = context.table().getRoute(arc).lowWatermark;
+            Route route = context.table().getRoute(arc);
+            boolean isRecent = startNanos - route.lowWatermarkNanos < MAX_LOW_WATERMARK_AGE_NANOS;
+            lowWatermark = isRecent ? route.lowWatermark : Request.Write.NO_LOW_WATERMARK;
         }
         lowWatermarkArcId = arc.id();
         return new Request.Write(
@@ -89,9 +94,7 @@ final class WriteCall extends ArcCall {
     private Response.@Nullable ErrorResponse resolveStaleLowWatermark(
             Request.Write write, Response.ErrorResponse errorResponse) {
         // A pending attempt can still be answered, with its result or with the proof that it had no effect.
-        boolean mayBeSettled =
-                !hasUnansweredAttempt() && dispatcher.getNanos() - startNanos < STALE_LOW_WATERMARK_TIMEOUT_NANOS;
-        if (write.isRetry() && mayBeApplied() && !mayBeSettled) {
+        if (write.isRetry() && hasUnansweredAttempt()) {
             return Response.ErrorResponse.of(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "an attempt had no answer, and arc " + write.arcId()

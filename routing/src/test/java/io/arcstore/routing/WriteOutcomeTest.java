@@ -74,6 +74,7 @@ class WriteOutcomeTest {
     @ParameterizedTest
     @EnumSource(names = {"DRAINING", "OVERLOADED", "DISK_FULL", "UNAUTHENTICATED", "UNAVAILABLE", "STALE_FLOOR"})
     void refusalAfterALostAttemptIsNeverReportedAsARefusal(ErrorCode code) {
+        raiseLowWatermark(10);
         Completion<Long> write = fixture.startWrite(PUT);
         fixture.takeRequest("n1");
         fixture.sendResponse(disconnectLeader(), Response.ErrorResponse.of(code, ""));
@@ -83,6 +84,7 @@ class WriteOutcomeTest {
 
     @Test
     void finalRefusalAfterALostAttemptIsReported() {
+        raiseLowWatermark(10);
         Completion<Long> write = fixture.startWrite(PUT.ifAbsent());
         fixture.takeRequest("n1");
         fixture.sendResponse(
@@ -116,9 +118,25 @@ class WriteOutcomeTest {
     }
 
     @Test
+    void lostAttemptWithoutARecentLowWatermarkLeavesNoDoubt() {
+        raiseLowWatermark(10);
+        fixture.advanceMillis(20_000);
+        fixture.startWrite(PUT);
+        assertThat(fixture.takeRequest("n1").asWrite().lowWatermark()).isEqualTo(Request.Write.NO_LOW_WATERMARK);
+        fixture.sendResponse(
+                disconnectLeader(),
+                new Response.ErrorResponse(ErrorCode.STALE_FLOOR, "", false, 1, 900, null, List.of()));
+
+        Request.Write next = fixture.takeRequest("n2").asWrite();
+        assertThat(next.lowWatermark()).isEqualTo(900);
+        assertThat(next.isRetry()).isFalse();
+    }
+
+    @Test
     void staleLowWatermarkOfARetryAwaitsThePendingFirstAttempt() {
         Response staleLowWatermark =
                 new Response.ErrorResponse(ErrorCode.STALE_FLOOR, "", false, 1, 900, null, List.of());
+        raiseLowWatermark(10);
         fixture.startWrite(PUT);
         Sent first = fixture.takeRequest("n1");
         fixture.advanceMillis(110);
@@ -146,6 +164,7 @@ class WriteOutcomeTest {
 
     @Test
     void batchInDoubtSpansArcsOnlyAfterTheProofThatItWasNotApplied() {
+        raiseLowWatermark(10);
         fixture.startWrite(PUT, DELETE);
         fixture.takeRequest("n1");
         RouterFixture.splitArc("users/1/orders", 30).forEach(fixture.router::learnDescriptor);

@@ -63,7 +63,7 @@ public final class WriteService {
     }
 
     public void onWrite(Request.Write write, Consumer<Response> responder) {
-        context.counters().increment(Counter.WRITES);
+        context.counters().add(Counter.WRITES, write.canTakeEffect() ? 1 : 0);
         ArcReplica replica = write.arcId() == Arc.CONTROLLER_ID ? null : replicas.find(write.arcId());
         if (replica == null || !replica.getRaft().isLeader()) {
             responder.accept(errorResponses.createNotOwner(write.arcId(), write.root(), "does not lead"));

@@ -35,8 +35,8 @@ class RegressionTest extends Scenario {
 
     @Test
     void delayedFirstAttemptDoesNotRefuseAWriteThatItsRetryApplies() {
-        MessageHold firstAttempt =
-                holdMessages(envelope -> envelope.message() instanceof Request.Write write && !write.isRetry());
+        MessageHold firstAttempt = holdMessages(envelope ->
+                envelope.message() instanceof Request.Write write && write.canTakeEffect() && !write.isRetry());
         MessageHold appends = holdEntries();
         Reply<Long> write = client.put(PROFILE, NEW_VALUE);
         awaitHeldMessage(appends);

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryTest extends Scenario {
     private static final long RETRY_TIMEOUT_NANOS = 30 * SECOND;
@@ -61,6 +62,24 @@ class RetryTest extends Scenario {
 
         assertThat(awaitErrorCode(write.reply())).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
         assertThat(client.awaitJson(PROFILE)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3, 60})
+    void firstWriteOfANewClientSucceedsWhileTheLeaderIsPaused(long pauseSeconds) {
+        for (int count = 0; count <= MAX_DEDUPLICATION_ENTRIES; count++) {
+            client.put(PROFILE, OLD_VALUE).awaitValue();
+        }
+        SimulatedClient newClient = cluster.createClient();
+        newClient.getProcess().getRouter().adoptTopology(cluster.getTopology());
+        enableUntilHealed(cluster.getNode("n1")::setPaused);
+
+        Reply<Long> write = newClient.put(PROFILE, NEW_VALUE);
+        cluster.runFor(pauseSeconds * SECOND);
+        healCluster();
+
+        assertThat(awaitErrorCode(write)).isNull();
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
 
     @Test
