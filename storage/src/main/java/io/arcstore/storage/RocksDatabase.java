@@ -319,6 +319,8 @@ final class RocksDatabase implements AutoCloseable {
             }
             DurableFiles.createDirectories(directory);
             DurableFiles.deleteDirectory(directory.resolve(ShadowDatabase.DIRECTORY_NAME));
+            // RocksDB writes a missing file again from the manifest, but does not open with an unreadable one.
+            Files.deleteIfExists(directory.resolve("IDENTITY"));
             openHandles();
             for (TableFile table : listLiveFiles().tables()) {
                 if (unopenableTables.contains(table.path())
