@@ -57,7 +57,7 @@ final class TokenEdits {
         if (!token.digest().matches("[0-9a-f]{64}") || token.isRevoked()) {
             throw AdminEdits.createRefusal("a new token has a hexadecimal SHA-256 digest and is not revoked");
         }
-        int maxPrefixCount = token.role() == Role.ADMIN ? 0 : MAX_PREFIXES;
+        int maxPrefixCount = token.role() == Role.ADMIN || token.role() == Role.METRICS ? 0 : MAX_PREFIXES;
         if (token.prefixes().size() > maxPrefixCount) {
             throw AdminEdits.createRefusal("the token has " + token.prefixes().size()
                     + " prefixes; the limit for the role " + token.role().getName() + " is " + maxPrefixCount);

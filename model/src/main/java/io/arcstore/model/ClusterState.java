@@ -81,8 +81,8 @@ public record ClusterState(
         return !drainedNodeIds.isEmpty();
     }
 
-    /** Returns this state without its tokens, and with only {@code visibleDepths}. */
-    public ClusterState redactForClient(RootDepths visibleDepths) {
+    /** Returns this state with only {@code visibleDepths} and {@code visibleTokens}. */
+    public ClusterState redactForClient(RootDepths visibleDepths, List<AccessToken> visibleTokens) {
         return new ClusterState(
                 updatedEpoch,
                 settings.withRootDepths(visibleDepths),
@@ -90,7 +90,7 @@ public record ClusterState(
                 removedNodeIds,
                 drainedNodeIds,
                 isRebalancing,
-                List.of(),
+                visibleTokens,
                 version,
                 recoveries,
                 removedAddresses);

@@ -1,10 +1,15 @@
 package io.arcstore.model;
 
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.Locale;
 
 /** What a token may do. Each role includes those before it. */
 public enum Role {
+    /** Reads {@code /metrics}, and no document or coordinate. */
+    @Tag(20913)
+    @Since(5)
+    METRICS,
     @Tag(20912)
     READ,
     @Tag(23375)

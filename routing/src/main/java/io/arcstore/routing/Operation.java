@@ -24,7 +24,7 @@ public record Operation(
         return new Operation(Mutation.Kind.PUT, coordinate, json, Mutation.ANY_VERSION, null);
     }
 
-    /** Applies a JSON Merge Patch (RFC 7396). It fails with NOT_FOUND if the document is absent. */
+    /** Applies a JSON Merge Patch (RFC 7396), which must be an object. It fails with NOT_FOUND if the document is absent. */
     public static Operation patch(String coordinate, byte[] mergePatch) {
         return new Operation(Mutation.Kind.PATCH, coordinate, mergePatch, Mutation.ANY_VERSION, null);
     }

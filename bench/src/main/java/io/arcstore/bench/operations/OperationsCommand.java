@@ -67,7 +67,7 @@ public final class OperationsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterFile cluster = ClusterFile.load(directory);
-        ClientOptions options = ClientOptions.of(cluster.seeds(), cluster.token());
+        ClientOptions options = cluster.toClientOptions(directory, cluster.token());
         List<Row> rows = new ArrayList<>();
         try (ArcstoreClient client = ArcstoreClient.connect(options);
                 ArcstoreClient probeClient = ArcstoreClient.connect(options);

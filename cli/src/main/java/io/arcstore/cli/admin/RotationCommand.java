@@ -72,6 +72,9 @@ abstract class RotationCommand implements Callable<Integer> {
     }
 
     final Path getAuthorityDirectory() throws IOException {
+        if (cluster.remote == null && ClusterFile.exists(cluster.localDirectory)) {
+            ClusterFile.load(cluster.localDirectory).requireOwnNodes(cluster.localDirectory);
+        }
         Path directory = cluster.remote != null
                 ? cluster.remote.authorityDirectory
                 : cluster.localDirectory.resolve(ClusterFile.CERTIFICATES_DIRECTORY);

@@ -5,6 +5,7 @@ import io.arcstore.cli.console.Table;
 import io.arcstore.cli.security.Secrets;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.NodeReport;
+import io.arcstore.client.options.PrivateFiles;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
@@ -14,9 +15,13 @@ import io.arcstore.model.TokenText;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -56,6 +61,8 @@ public final class TokenCommand {
 
     @Command(name = "create", description = "Create a token and print it. The cluster keeps only its digest.")
     static final class CreateToken extends Subcommand {
+        private static final Path STANDARD_OUTPUT = Path.of("/proc/self/fd/1");
+
         @Parameters(paramLabel = "NAME", description = "The name under which the token is listed and revoked.")
         private String name = "";
 
@@ -63,7 +70,7 @@ public final class TokenCommand {
                 names = "--role",
                 required = true,
                 paramLabel = "ROLE",
-                description = "read, write or admin; each includes those before it.")
+                description = "metrics, read, write or admin; each includes those before it.")
         private Role role = Role.READ;
 
         @Option(
@@ -72,8 +79,42 @@ public final class TokenCommand {
                 description = "Limit the token to this subtree. May be repeated.")
         private List<String> prefixes = new ArrayList<>();
 
+        @Option(
+                names = "--output",
+                paramLabel = "FILE",
+                description = "Write the token to FILE, which only its owner can read, instead of printing it.")
+        private @Nullable Path outputFile;
+
         @Override
-        int runCommand(ArcstoreClient client) {
+        int runCommand(ArcstoreClient client) throws IOException {
+            if (outputFile == null) {
+                printToken(client);
+            } else {
+                writeToken(client, outputFile);
+            }
+            return ExitCode.OK;
+        }
+
+        private void printToken(ArcstoreClient client) throws IOException {
+            // The shell creates the target of a redirection with its own umask.
+            if (Files.isRegularFile(STANDARD_OUTPUT)) {
+                PrivateFiles.restrictFile(STANDARD_OUTPUT);
+            }
+            String text = createToken(client);
+            output.printResult(json -> json.addString("name", name).addString("token", text), () -> text);
+        }
+
+        /** Opens the file first, so that an unwritable one leaves no token behind. */
+        private void writeToken(ArcstoreClient client, Path file) throws IOException {
+            PrivateFiles.requireReplaceable(file);
+            PrivateFiles.replaceFile(
+                    file, stream -> stream.write((createToken(client) + "\n").getBytes(StandardCharsets.UTF_8)));
+            output.printResult(
+                    json -> json.addString("name", name).addString("output", file.toString()),
+                    () -> "Token '" + name + "' is in " + file + ".");
+        }
+
+        private String createToken(ArcstoreClient client) {
             String secret = Secrets.generateSecret();
             AccessToken token = new AccessToken(
                     name,
@@ -85,9 +126,7 @@ public final class TokenCommand {
                             client, new ControllerRequest.CreateToken(token), ControllerResponse.Committed.class)
                     .epoch();
             awaitEpoch(client, epoch);
-            String text = TokenText.formatToken(epoch, secret);
-            output.printResult(json -> json.addString("name", name).addString("token", text), () -> text);
-            return ExitCode.OK;
+            return TokenText.formatToken(epoch, secret);
         }
     }
 

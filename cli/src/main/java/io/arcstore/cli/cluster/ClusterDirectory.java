@@ -32,7 +32,7 @@ final class ClusterDirectory {
     }
 
     Path getDataDirectory(String nodeId) {
-        return path.resolve("nodes").resolve(nodeId);
+        return ClusterFile.getDataDirectory(path, nodeId);
     }
 
     Path getCertificatesDirectory() {

@@ -93,18 +93,22 @@ public final class LocalCluster {
             authority.issueForNode(ClusterDirectory.HOST, CERTIFICATE_VALIDITY);
             token = authority.readRootTokens().getFirst();
         }
-        directory.createFile(new ClusterFile(
-                "http://" + ClusterDirectory.HOST + ":" + basePort, 0, token, getAddresses(nodes), nodes));
+        ClusterFile file = new ClusterFile(
+                "http://" + ClusterDirectory.HOST + ":" + basePort, 0, token, getAddresses(nodes), nodes);
+        file.requireOwnNodes(directory.getPath());
+        directory.createFile(file);
         return startProcesses(creation, memory, true);
     }
 
     /** {@code creation} applies only if the creation of the cluster was interrupted. */
     ClusterFile restartCluster(CreationOptions creation, @Nullable String memory) throws IOException {
+        directory.loadFile().requireOwnNodes(directory.getPath());
         forgetNodes(fetchRemovedNodeIds());
         return startProcesses(creation, memory, false);
     }
 
     ClusterFile startNode(String nodeId) throws IOException {
+        directory.loadFile().requireOwnNodes(directory.getPath());
         if (fetchRemovedNodeIds().contains(nodeId)) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,
@@ -238,7 +242,7 @@ public final class LocalCluster {
         if (running.isEmpty()) {
             return List.of();
         }
-        try (ClusterStartup startup = openStartup()) {
+        try (ClusterStartup startup = openStartup(directory.loadFile().withNodes(running))) {
             return startup.findTopology(getAddresses(running))
                     .map(topology -> topology.getCluster().removedNodeIds())
                     .orElse(List.of());
@@ -254,7 +258,10 @@ public final class LocalCluster {
     }
 
     private ClusterStartup openStartup() throws IOException {
-        ClusterFile file = directory.loadFile();
+        return openStartup(directory.loadFile());
+    }
+
+    private ClusterStartup openStartup(ClusterFile file) {
         return new ClusterStartup(file.toClientOptions(directory.getPath(), file.token()), processes::checkLaunched);
     }
 

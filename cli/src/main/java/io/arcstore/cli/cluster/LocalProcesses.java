@@ -71,7 +71,7 @@ final class LocalProcesses {
     }
 
     Optional<ProcessHandle> findNode(ClusterFile.Node node) {
-        return Processes.findProcess(node.pid(), directory.getDataDirectory(node.id()));
+        return Processes.findProcess(node.pid(), "--data-directory", directory.getDataDirectory(node.id()));
     }
 
     /** Throws the error of a process that this object has launched and that has exited. */
@@ -144,7 +144,7 @@ final class LocalProcesses {
     }
 
     private Optional<ProcessHandle> findGateway(ClusterFile file) {
-        return Processes.findProcess(file.gatewayPid(), directory.getPath());
+        return Processes.findProcess(file.gatewayPid(), "--directory", directory.getPath());
     }
 
     /** Returns the last error message of the command in {@code logFile}, or else its last line. */

@@ -1,5 +1,6 @@
 package io.arcstore.cli.cluster;
 
+import io.arcstore.client.options.ProcessArguments;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import java.io.IOException;
@@ -17,10 +18,11 @@ public final class Processes {
 
     private Processes() {}
 
-    /** Process ids are reused, so the process must also have {@code argument} on its command line. */
-    static Optional<ProcessHandle> findProcess(long pid, Path argument) {
+    /** Process ids are reused, so the process must also have {@code option} with {@code path} on its command line. */
+    static Optional<ProcessHandle> findProcess(long pid, String option, Path path) {
         return ProcessHandle.of(pid)
-                .filter(_ -> readProcessFile(pid, "cmdline").contains("directory\0" + argument + "\0"));
+                .filter(_ -> path.toString()
+                        .equals(ProcessArguments.readArguments(pid).findValue(option)));
     }
 
     static void stopProcesses(List<ProcessHandle> processes) {
@@ -37,14 +39,15 @@ public final class Processes {
 
     /** A zombie counts as alive until its parent reaps it, which the first process of a container may never do. */
     public static boolean hasExited(ProcessHandle process) {
-        String status = readProcessFile(process.pid(), "status");
+        String status = readStatus(process.pid());
         return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
     }
 
     /** Returns an empty string if the process does not exist. */
-    private static String readProcessFile(long pid, String name) {
+    private static String readStatus(long pid) {
         try {
-            return new String(Files.readAllBytes(Path.of("/proc", String.valueOf(pid), name)), StandardCharsets.UTF_8);
+            return new String(
+                    Files.readAllBytes(Path.of("/proc", String.valueOf(pid), "status")), StandardCharsets.UTF_8);
         } catch (IOException _) {
             return "";
         }

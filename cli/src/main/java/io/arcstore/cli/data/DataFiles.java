@@ -17,7 +17,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PushbackInputStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -78,10 +77,8 @@ final class DataFiles {
             stream.flush();
             return;
         }
-        Path file = Path.of(name).toAbsolutePath();
-        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
-            throw new IOException(name + " exists and is not a regular file; redirect standard output instead");
-        }
+        Path file = Path.of(name);
+        PrivateFiles.requireReplaceable(file);
         PrivateFiles.replaceFile(file, target -> {
             try (OutputStream stream = new BufferedOutputStream(
                     isGzip(name) ? new GZIPOutputStream(target, BUFFER_BYTES) : target, BUFFER_BYTES)) {

@@ -5,7 +5,7 @@ import java.io.IOException;
 import picocli.CommandLine.Command;
 
 /** Patches one document. */
-@Command(name = "patch", description = "Apply a JSON Merge Patch (RFC 7396) to a document.")
+@Command(name = "patch", description = "Apply a JSON Merge Patch (RFC 7396), which must be an object, to a document.")
 public final class PatchCommand extends DocumentWriteCommand {
     @Override
     Operation createOperation(String coordinate) throws IOException {

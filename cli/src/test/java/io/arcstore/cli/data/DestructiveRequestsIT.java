@@ -106,26 +106,28 @@ class DestructiveRequestsIT {
             })
     void mergePatchTakesTheDefaultMediaTypesOfClients(String mediaType) {
         gateway.fetchText("PUT", "/v1/documents/users%2F2%2fprofile", "{\"a\":1}");
-        gateway.fetchText("PATCH", "/v1/documents/users/2/profile", "{\"b\":2}", "Content-Type", mediaType);
-        assertThat(gateway.fetchText("GET", "/v1/documents/users%2F2/profile", ""))
+        gateway.fetchText("PATCH", "/v1/documents/users/2/profile", " \n{\"b\":2}", "Content-Type", mediaType);
+        assertThat(gateway.fetchText("GET", "/v1/documents/users%2F2%2Fprofile", ""))
                 .isEqualTo("{\"a\":1,\"b\":2}");
     }
 
-    @Test
-    void jsonPatchIsRefusedWithoutItsMediaTypeToo() {
-        requireRefusal(gateway.sendRequest("PATCH", ORDER_PATH, JSON_PATCH), 400, "INVALID_DOCUMENT", "RFC 6902");
-        requireRefusal(sendBatch(formatOperation("patch", ORDER, ",\"document\":" + JSON_PATCH)), 400, "RFC 6902");
-        cluster.run("patch", ORDER, JSON_PATCH).requireFailure(1, "INVALID_DOCUMENT", "RFC 6902");
+    @ParameterizedTest
+    @ValueSource(strings = {JSON_PATCH, "[]", "null", "5", "\"{\\\"total\\\":5}\""})
+    void patchThatIsNotAnObjectIsRefusedByEveryInterface(String json) {
+        requireRefusal(gateway.sendRequest("PATCH", ORDER_PATH, json), 400, "INVALID_DOCUMENT", "not a JSON object");
+        requireRefusal(sendBatch(formatOperation("patch", ORDER, ",\"document\":" + json)), 400, "INVALID_DOCUMENT");
+        assertThatThrownBy(() -> client.patch(ORDER, json.getBytes(UTF_8)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_DOCUMENT);
+        cluster.run("patch", ORDER, json).requireFailure(1, "INVALID_DOCUMENT", "not a JSON object");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"[]", "[\"c\"]", "[{\"op\":\"add\"}]", "[{\"op\":\"GET\",\"path\":\"/\"}]"})
-    void otherArrayIsAMergePatchThatReplacesTheDocument(String json) {
-        client.put("users/3", "{}".getBytes(UTF_8));
-        client.patch("users/3", json.getBytes(UTF_8));
-        assertThat(client.get("users/3").orElseThrow().getJson())
-                .asString(UTF_8)
-                .isEqualTo(json);
+    @ValueSource(strings = {"GET", "PUT", "PATCH", "DELETE"})
+    void encodedIdDoesNotReachAnotherDocument(String method) {
+        requireRefusal(
+                gateway.sendRequest(method, "/v1/documents/users/1%2Forders%2F7", method.startsWith("P") ? "{}" : ""),
+                400,
+                "INVALID_COORDINATE");
     }
 
     @Test

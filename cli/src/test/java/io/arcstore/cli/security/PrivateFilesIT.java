@@ -35,6 +35,32 @@ class PrivateFilesIT {
     }
 
     @Test
+    void createdTokenIsPrivateInAnOutputFileAndInARedirection() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 1)) {
+            Path outputFile = createSharedFile("output.token");
+            Path redirectedFile = createSharedFile("redirected.token");
+            cluster.run("token", "create", "first", "--role=read", "--output=" + directory.resolve("absent/x"))
+                    .requireFailure(1, "absent");
+
+            assertThat(cluster.run("token", "create", "first", "--role=read", "--output=" + outputFile)
+                            .requireSuccess())
+                    .doesNotContain("arc_");
+            assertThat(cluster.createBuilder(TestCluster.LAUNCHER, "token", "create", "second", "--role=read")
+                            .redirectOutput(redirectedFile.toFile())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            cluster.run("token", "create", "first", "--role=read", "--output=" + outputFile)
+                    .requireFailure(1, "already exists");
+
+            for (Path file : List.of(outputFile, redirectedFile)) {
+                assertThat(findSharedPaths(file)).isEmpty();
+                cluster.run("status", "--token-file=" + file).requireSuccess();
+            }
+        }
+    }
+
+    @Test
     void startMakesExistingDataAndLogsPrivate() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 1)) {
             cluster.run("put", "users/1", "1").requireSuccess();
@@ -69,6 +95,11 @@ class PrivateFilesIT {
         CommandResult.run(Map.of(), arguments).requireFailure(1, "ca.crt is missing");
         assertThat(directory.resolve("ca.key")).hasContent(key);
         assertThat(directory.resolve("root.token")).hasContent(token);
+    }
+
+    private Path createSharedFile(String name) throws IOException {
+        return Files.setPosixFilePermissions(
+                Files.createFile(directory.resolve(name)), PosixFilePermissions.fromString("rw-r--r--"));
     }
 
     private static List<Path> findSharedPaths(Path tree) throws IOException {

@@ -1,5 +1,6 @@
 package io.arcstore.cli.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterFile;
+import io.arcstore.client.options.PrivateFiles;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Role;
@@ -71,6 +73,7 @@ class SecurityIT {
     private static TestCluster cluster;
     private static ClusterFile file;
     private static Path certificates;
+    private static String metricsToken;
     private static String readToken;
     private static String writeToken;
     private static String prefixToken;
@@ -82,6 +85,7 @@ class SecurityIT {
         cluster = TestCluster.start(directory.resolve("cluster"), 3, "--tls");
         file = cluster.getFile();
         certificates = cluster.getDirectory().resolve("certificates");
+        metricsToken = createToken("prometheus", "--role=metrics");
         readToken = createToken("reader", "--role=read");
         writeToken = createToken("writer", "--role=write");
         prefixToken =
@@ -112,6 +116,8 @@ class SecurityIT {
 
     @Test
     void everyNativeRequestBeyondTheRoleOrThePrefixesIsRefused() {
+        assertThat(findUnrefusedRequests(getOptions(metricsToken), ErrorCode.FORBIDDEN, _ -> true))
+                .isEmpty();
         assertThat(findUnrefusedRequests(getOptions(readToken), ErrorCode.FORBIDDEN, _ -> true))
                 .isEqualTo(READ_REQUESTS);
         assertThat(findUnrefusedRequests(getOptions(writeToken), ErrorCode.FORBIDDEN, _ -> true))
@@ -146,6 +152,8 @@ class SecurityIT {
             assertThat(getStatusCode(route, TokenText.formatToken(1, Secrets.generateSecret())))
                     .isEqualTo(401);
             assertThat(getStatusCode(route, prefixToken)).isEqualTo(403);
+            assertThat(getStatusCode(route, metricsToken))
+                    .isEqualTo(route.path().equals("/metrics") ? 200 : 403);
             assertThat(getStatusCode(route, readToken)).isIn(isRead ? List.of(200, 404) : List.of(403));
             assertThat(getStatusCode(route, writeToken)).isIn(200, 404);
         });
@@ -232,6 +240,24 @@ class SecurityIT {
     }
 
     @Test
+    void commentInTheRootTokenFileIsNoToken() throws IOException {
+        Path tokenFile = certificates.resolve("nodes/127.0.0.1/root.token");
+        String comment = "#rotated-on-the-first-of-january";
+        String secondToken = Secrets.generateSecret();
+        PrivateFiles.writeFile(
+                tokenFile, String.join("\n", comment, file.token(), secondToken).getBytes(UTF_8));
+        Predicate<Request> isTopologyRequest = Request.GetTopology.class::isInstance;
+
+        TestCluster.waitUntil(
+                "the node has loaded the file",
+                () -> !findUnrefusedRequests(getOptions(secondToken), ErrorCode.UNAUTHENTICATED, isTopologyRequest)
+                        .isEmpty());
+
+        assertThat(findUnrefusedRequests(getOptions(comment), ErrorCode.UNAUTHENTICATED, isTopologyRequest))
+                .isEmpty();
+    }
+
+    @Test
     void nothingListensOffLoopbackWithoutTls() {
         CommandResult.run(
                         Map.of("ARCSTORE_TOKEN", file.token()),
@@ -263,7 +289,9 @@ class SecurityIT {
             assertThat(sendRequest(HTTP, node.replace("https", "http"), metrics, readToken)
                             .statusCode())
                     .isEqualTo(403);
-            assertThat(sendRequest(https, node, metrics, readToken).body())
+            assertThat(sendRequest(https, node, metrics, readToken).statusCode())
+                    .isEqualTo(200);
+            assertThat(sendRequest(https, node, metrics, metricsToken).body())
                     .contains("arcstore_reads_total ", "arcstore_certificate_expiry_timestamp_seconds ");
 
             Process gateway = CommandResult.createBuilder(

@@ -5,6 +5,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.json.JsonReader;
 import io.arcstore.model.json.JsonWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,10 +43,25 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
         nodes = List.copyOf(nodes);
     }
 
-    /** Returns how to connect to this cluster, whose directory is {@code directory}. */
+    /** Returns how to connect to this cluster, whose directory is {@code directory}, after {@link #requireOwnNodes}. */
     public ClientOptions toClientOptions(Path directory, String clientToken) {
+        requireOwnNodes(directory);
         Path caFile = directory.resolve(CERTIFICATES_DIRECTORY).resolve("ca.crt");
         return ClientOptions.of(seeds, clientToken).withCaFile(Files.exists(caFile) ? caFile : null);
+    }
+
+    /** Throws INVALID_REQUEST if a node of another directory, such as the original of a copy, has one of the addresses. */
+    public void requireOwnNodes(Path directory) {
+        try {
+            AddressOwnership.requireOwnNodes(
+                    directory.toFile().getCanonicalFile().toPath(), nodes);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    public static Path getDataDirectory(Path directory, String nodeId) {
+        return directory.resolve("nodes").resolve(nodeId);
     }
 
     /** Replaces the nodes, and makes their addresses the seeds. */

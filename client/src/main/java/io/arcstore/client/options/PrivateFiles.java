@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
@@ -56,10 +57,7 @@ public final class PrivateFiles {
             return;
         }
         try {
-            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
-            if (permissions.retainAll(OWNER_PERMISSIONS)) {
-                Files.setPosixFilePermissions(path, permissions);
-            }
+            restrictFile(path);
         } catch (FileSystemException absentOrForeign) {
             // The root of a mounted volume can belong to another user, and still hold files of this one.
         }
@@ -69,6 +67,21 @@ public final class PrivateFiles {
                     restrictTree(child);
                 }
             }
+        }
+    }
+
+    /** Removes the permissions of group and others from {@code path}, or from its target if it is a symbolic link. */
+    public static void restrictFile(Path path) throws IOException {
+        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+        if (permissions.retainAll(OWNER_PERMISSIONS)) {
+            Files.setPosixFilePermissions(path, permissions);
+        }
+    }
+
+    /** Throws if {@code file} is a device, a link or anything else that {@link #replaceFile} should not replace. */
+    public static void requireReplaceable(Path file) throws IOException {
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            throw new IOException(file + " exists and is not a regular file; redirect standard output instead");
         }
     }
 

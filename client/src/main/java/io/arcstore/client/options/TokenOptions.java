@@ -18,15 +18,20 @@ public final class TokenOptions {
             description = "Read the access token from FILE instead of " + ENVIRONMENT_VARIABLE + ".")
     private @Nullable Path tokenFile;
 
-    /** Returns the tokens in {@code file}, one per line. There is at least one. */
+    /** Returns the tokens in {@code file}, one per line, and skips lines that start with {@code #}. There is at least one. */
     public static List<String> readTokens(Path file) throws IOException {
         List<String> tokens = Files.readString(file)
                 .lines()
                 .map(String::strip)
-                .filter(line -> !line.isEmpty())
+                .filter(line -> !line.isEmpty() && !line.startsWith("#"))
                 .toList();
         if (tokens.isEmpty()) {
-            throw new IOException("the token file " + file + " is empty");
+            throw new IOException("the token file " + file + " has no token");
+        }
+        if (!tokens.stream().allMatch(token -> token.matches("[!-~]+"))) {
+            throw new IOException(
+                    "the token file " + file
+                            + " has a line that is neither a token, of ASCII characters without spaces, nor a comment that starts with '#'");
         }
         return tokens;
     }

@@ -18,6 +18,15 @@ public final class JsonDocuments {
         JsonReader.parse(json, ErrorCode.INVALID_DOCUMENT, "document", JsonReader::skipDocument);
     }
 
+    /** Returns whether {@code json}, which must have passed {@link #validate}, is an object. */
+    public static boolean isObject(byte[] json) {
+        int index = 0;
+        while (json[index] <= ' ') {
+            index++;
+        }
+        return json[index] == '{';
+    }
+
     /** Throws TOO_LARGE if a document of {@code byteCount} bytes exceeds the limit. */
     public static void validateSize(long byteCount) {
         if (byteCount > Limits.MAX_DOCUMENT_BYTES) {

@@ -8,7 +8,6 @@ import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.json.JsonDocuments;
-import io.arcstore.model.json.JsonPatchSyntax;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
@@ -105,11 +104,12 @@ final class WriteValidator {
                     ErrorCode.INVALID_REQUEST,
                     "the check of '" + coordinate + "' has no condition, so it would guard nothing");
         }
-        if (mutation.kind() == Mutation.Kind.PATCH && JsonPatchSyntax.isJsonPatch(mutation.json())) {
+        if (mutation.kind() == Mutation.Kind.PATCH && !JsonDocuments.isObject(mutation.json())) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_DOCUMENT,
                     "the patch of '" + coordinate
-                            + "' is a JSON Patch (RFC 6902); expected a JSON Merge Patch (RFC 7396)");
+                            + "' is not a JSON object, so it would replace the document; send a JSON Merge Patch"
+                            + " (RFC 7396) that is encoded once, not a JSON Patch (RFC 6902), or use put");
         }
     }
 }

@@ -1,8 +1,6 @@
 package io.arcstore.protocol.wire;
 
-import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Release;
-import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
@@ -157,12 +155,9 @@ public final class FormatVersions {
         return newest;
     }
 
-    /** Returns the oldest version that may receive {@code element}. The initial one was the first to skip optional fields. */
+    /** Returns the oldest version that may receive {@code element}. */
     private static int getVersion(AnnotatedElement element) {
         Since since = element.getAnnotation(Since.class);
-        if (since != null) {
-            return since.value();
-        }
-        return element.isAnnotationPresent(OptionalField.class) ? ClusterVersion.INITIAL.enabled() : 0;
+        return since == null ? 0 : since.value();
     }
 }

@@ -43,9 +43,8 @@ class FormatVersionsTest {
     }
 
     @Test
-    void version3GetsNoFieldThatItWouldHaveToSkip() {
-        assertThat(FormatVersions.downgradeValue(new Leaf(Kind.OLD, 0, "hint"), 3))
-                .isEqualTo(new Leaf(Kind.OLD, 0, ""));
+    void fieldThatAReceiverMayIgnoreIsSupportedByEveryVersion() {
+        assertThat(FormatVersions.isSupported(new Leaf(Kind.OLD, 0, "hint"), 2)).isTrue();
     }
 
     @Test

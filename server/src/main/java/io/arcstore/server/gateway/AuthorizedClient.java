@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements ArcstoreClient {
     @Override
     public CompletableFuture<Page> readAsync(String coordinate, List<Subring> subrings) {
+        token.requireRole(Role.READ);
         if (!token.prefixes().isEmpty()) {
             Coordinate parent = Coordinate.parse(coordinate);
             (subrings.isEmpty() ? List.of(Subring.ofSubtree("")) : subrings)
@@ -47,6 +48,7 @@ record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements A
 
     @Override
     public CompletableFuture<Location> locateAsync(String coordinate) {
+        token.requireRole(Role.READ);
         token.requireSubtree(Coordinate.parse(coordinate));
         return delegate.locateAsync(coordinate);
     }

@@ -48,7 +48,7 @@ final class ClusterEndpoints {
 
     private static CompletableFuture<Reply> getMetrics(ArcstoreClient client, ProcessMetrics metrics) {
         if (client instanceof AuthorizedClient limited) {
-            limited.token().requireClusterWide(Role.READ);
+            limited.token().requireClusterWide(Role.METRICS);
         }
         return CompletableFuture.supplyAsync(
                 () -> Reply.ofBytes(ProcessMetrics.CONTENT_TYPE, metrics.renderText(List.of())),

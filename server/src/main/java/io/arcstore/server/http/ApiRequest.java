@@ -81,11 +81,16 @@ public final class ApiRequest {
     }
 
     /**
-     * Decodes the coordinate in the path, in which {@code %2F} is a separator too. Library decoders replace invalid UTF-8,
-     * which would merge distinct paths.
+     * Decodes the coordinate in the path, whose separators are either all {@code /} or all {@code %2F}. Library decoders
+     * replace invalid UTF-8, which would merge distinct paths.
      */
     public String getCoordinate() {
         String encoded = target.rawPath().substring(endpoint.getCoordinateOffset());
+        if (encoded.contains("/") && (encoded.contains("%2F") || encoded.contains("%2f"))) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_COORDINATE,
+                    "coordinate has both '/' and '%2F'; a segment cannot contain a slash, so use one of them for every separator");
+        }
         ByteBuffer bytes = ByteBuffer.allocate(encoded.length());
         for (int index = 0; index < encoded.length(); ) {
             boolean isEscape = encoded.charAt(index) == '%';

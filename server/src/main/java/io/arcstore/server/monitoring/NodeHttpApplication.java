@@ -2,6 +2,7 @@ package io.arcstore.server.monitoring;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Role;
 import io.arcstore.model.Topology;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.protocol.Request;
@@ -81,7 +82,8 @@ public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> 
         NodeEndpoint node = nodeSupplier.get();
         try {
             new ClientAuthorizer(BearerHeader.parseToken(authorization), credentials, node::getTopology)
-                    .checkRequest(new Request.GetNodeStatus());
+                    .resolveToken()
+                    .requireClusterWide(Role.METRICS);
         } catch (ArcstoreException refusal) {
             metrics.countError(refusal.getCode().name());
             throw refusal;

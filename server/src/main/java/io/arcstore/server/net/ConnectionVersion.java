@@ -1,10 +1,13 @@
 package io.arcstore.server.net;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ClusterState;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
@@ -13,7 +16,7 @@ import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
-import java.util.Objects;
+import java.util.List;
 
 /** The protocol version of an accepted connection, which is the newest that both sides know. */
 record ConnectionVersion(int version, NodeEndpoint node) {
@@ -34,7 +37,7 @@ record ConnectionVersion(int version, NodeEndpoint node) {
     }
 
     HelloReply createReply(String nodeId) {
-        return Objects.requireNonNull(FormatVersions.downgradeValue(new HelloReply.Accepted(nodeId, version), version));
+        return new HelloReply.Accepted(nodeId, version);
     }
 
     /** Throws INVALID_REQUEST if {@code request} uses what the cluster has not enabled, or would add a node that is too old. */
@@ -51,7 +54,7 @@ record ConnectionVersion(int version, NodeEndpoint node) {
 
     /** Returns what the client can decode. A refusal with a code that it does not know becomes UNAVAILABLE. */
     Response downgradeResponse(Response response) {
-        Response downgraded = FormatVersions.downgradeValue(response, version);
+        Response downgraded = FormatVersions.downgradeValue(omitUnsupportedTokens(response), version);
         if (downgraded != null) {
             return downgraded;
         }
@@ -61,6 +64,23 @@ record ConnectionVersion(int version, NodeEndpoint node) {
                 : Response.ErrorResponse.of(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "the response needs a client of release " + Release.CURRENT.version());
+    }
+
+    /** A token with a newer role must not keep an older client from reading the topology. */
+    private Response omitUnsupportedTokens(Response response) {
+        if (!(response instanceof Response.TopologyResult(TopologyDelta delta)) || delta.cluster() == null) {
+            return response;
+        }
+        ClusterState cluster = delta.cluster();
+        List<AccessToken> tokens = cluster.tokens().stream()
+                .filter(token -> FormatVersions.isSupported(token.role(), version))
+                .toList();
+        return new Response.TopologyResult(new TopologyDelta(
+                delta.clusterId(),
+                delta.baseEpoch(),
+                delta.epoch(),
+                cluster.redactForClient(cluster.settings().rootDepths(), tokens),
+                delta.placements()));
     }
 
     private static void requireNodeVersion(int version, int requiredVersion) {

@@ -61,6 +61,7 @@ public final class ClientAuthorizer {
     /** Throws UNAUTHENTICATED or FORBIDDEN unless the client may make {@code request}. */
     public void checkRequest(Request request) {
         AccessToken current = resolveToken();
+        current.requireRole(Role.READ);
         switch (request) {
             case Request.Read read -> requireScope(read.root(), read.scans(), Scan::interval);
             case Request.TentativeRead tentative -> checkRequest(tentative.read());
@@ -68,8 +69,7 @@ public final class ClientAuthorizer {
                 current.requireRole(Role.WRITE);
                 requireScope(write.root(), write.mutations(), Mutation::getInterval);
             }
-            case Request.GetTopology _, Request.Probe _, CredentialRequest.ResolveToken _ ->
-                current.requireRole(Role.READ);
+            case Request.GetTopology _, Request.Probe _, CredentialRequest.ResolveToken _ -> {}
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
             case Request.ReportHistory _ -> current.requireClusterWide(Role.WRITE);

@@ -3,6 +3,7 @@ package io.arcstore.server.security;
 import io.arcstore.model.ClusterState;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.Response;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Removes what a client without the admin role may not learn: the tokens and, if it has a scope, other coordinates. */
@@ -34,7 +35,8 @@ final class ResponseFilter {
     private static TopologyDelta redactDelta(TopologyDelta delta, @Nullable PrefixScope scope) {
         ClusterState cluster = delta.cluster();
         if (cluster != null) {
-            cluster = cluster.redactForClient(scope == null ? cluster.settings().rootDepths() : scope.getRootDepths());
+            cluster = cluster.redactForClient(
+                    scope == null ? cluster.settings().rootDepths() : scope.getRootDepths(), List.of());
         }
         return new TopologyDelta(
                 delta.clusterId(),

@@ -45,7 +45,6 @@ class DocumentEndpointsTest {
         "a+b,a+b",
         "a%20b,a b",
         "%2525,%25",
-        "a%2fb%2Fc,a/b/c",
         "%252F,%2F",
         "%c3%A9,é",
         "é,é",
@@ -65,6 +64,9 @@ class DocumentEndpointsTest {
             PUT /v1/documents/a/b | `` | 400 | INVALID_DOCUMENT | is empty
             PATCH /v1/documents/a/b | 1 2 | 400 | INVALID_DOCUMENT | second JSON value
             PUT /v1/documents/a/%FF | 1 | 400 | INVALID_COORDINATE | UTF-8
+            GET /v1/documents/users/1%2Fbilling | `` | 400 | INVALID_COORDINATE | both '/' and '%2F'
+            DELETE /v1/documents/users%2f1/billing | `` | 400 | INVALID_COORDINATE | both '/' and '%2F'
+            GET /v1/locate/users/1%2Fbilling | `` | 400 | INVALID_COORDINATE | both '/' and '%2F'
             PUT /v1/documents/a/%4 | 1 | 400 | INVALID_COORDINATE | percent-encoding
             DELETE /v1/documents/a/b#c | `` | 400 | INVALID_REQUEST | %23
             DELETE /v1/documents/a/b?recursive=yes | `` | 400 | INVALID_REQUEST | true or false

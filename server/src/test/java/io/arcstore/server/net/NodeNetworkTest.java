@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.client.Addresses;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
@@ -14,9 +15,12 @@ import io.arcstore.model.Member;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Release;
+import io.arcstore.model.Role;
 import io.arcstore.model.RootDepths;
+import io.arcstore.model.TokenText;
 import io.arcstore.model.planner.InitialPlacement;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -160,6 +164,27 @@ class NodeNetworkTest {
                 .contains("Refused", "need " + (current + 1));
         assertThat(exchangeHellos(openSocket(), current - 1, createPeerHello(0)))
                 .isEqualTo(new HelloReply.Accepted("n1", current - 1));
+    }
+
+    @Test
+    void version4GetsTheTopologyWithoutTokensOfTheMetricsRole() throws IOException {
+        initializeCluster();
+        for (Role role : List.of(Role.METRICS, Role.READ)) {
+            String name = role.getName();
+            AccessToken token = new AccessToken(name, TokenText.computeDigest(name), role, List.of(), false);
+            client.callController(new ControllerRequest.CreateToken(token), TIMEOUT)
+                    .requireType(ControllerResponse.Committed.class);
+        }
+        Socket socket = openSocket();
+        exchangeHellos(socket, 4, new Hello.Client(TOKEN));
+
+        assertThat(callNode(socket, new ControllerRequest.ConfirmTopology(0))
+                        .requireType(Response.TopologyResult.class)
+                        .delta()
+                        .cluster()
+                        .tokens())
+                .map(AccessToken::role)
+                .containsExactly(Role.READ);
     }
 
     @Test
