@@ -9,6 +9,7 @@ import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
+import io.arcstore.storage.api.DocumentCursor;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreOperation.PutDocument;
 import io.arcstore.storage.api.StoreOperation.TrackUsage;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -37,8 +39,9 @@ final class BenchmarkStore implements AutoCloseable {
     private final RocksDocumentStore store;
     private final List<StoreOperation> batch = new ArrayList<>();
     private final Random random = new Random(1);
+    private int nextSampleIndex;
 
-    /** @param sampleFile has one JSON document per line, from which the stored documents are drawn */
+    /** @param sampleFile has one JSON document per line, and the stored documents repeat these in order */
     BenchmarkStore(Path directory, Path sampleFile) throws IOException {
         this.directory = directory;
         sampleDocuments = Files.readAllLines(sampleFile).stream()
@@ -57,7 +60,7 @@ final class BenchmarkStore implements AutoCloseable {
     }
 
     void putDocument(Position position) {
-        byte[] json = sampleDocuments.get(random.nextInt(sampleDocuments.size()));
+        byte[] json = sampleDocuments.get(nextSampleIndex++ % sampleDocuments.size());
         addOperation(new PutDocument(ARC_ID, 0, new StoredDocument(position, random.nextInt(1 << 30), json)));
     }
 
@@ -108,6 +111,27 @@ final class BenchmarkStore implements AutoCloseable {
 
     long sumTableBytes() {
         return TestFiles.sumFileBytes(directory, ".sst");
+    }
+
+    /** Returns the bytes of all files of the store, per byte of the JSON text in it. */
+    double measureDiskRatio() throws IOException {
+        long jsonBytes = readResult(view -> {
+            long byteCount = 0;
+            for (DocumentCursor cursor = view.openCursor(0, Interval.ALL, false); cursor.advance() != null; ) {
+                byteCount += cursor.getDocument().json().length;
+            }
+            return byteCount;
+        });
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(file -> !file.endsWith(BallastFile.NAME))
+                            .mapToDouble(file -> file.toFile().length())
+                            .sum()
+                    / jsonBytes;
+        }
+    }
+
+    void flushMemtables() throws RocksDBException {
+        store.getDatabase().flushMemtables(true);
     }
 
     @Override

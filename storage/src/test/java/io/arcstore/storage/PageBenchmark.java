@@ -84,6 +84,9 @@ final class PageBenchmark {
         long startNanos = System.nanoTime();
         addWrites(COLD_WRITE_COUNT);
         results.put("cold_write_wall_us", (System.nanoTime() - startNanos) / 1e3 / COLD_WRITE_COUNT);
+        store.flushMemtables();
+        store.awaitCompactions();
+        results.put("disk_percent", 100 * store.measureDiskRatio());
         results.forEach((name, value) -> System.out.printf("%s=%.2f ", name, value));
         System.out.println();
     }
@@ -105,7 +108,8 @@ final class PageBenchmark {
     private void measureRound() throws Exception {
         measurePages(500, 3000);
         addSample("block_cache_us", measurePages(500, 2000).cpuNanos() / 2e6);
-        addSample("page_cache_us", measurePages(orderCounts.length, 2000).cpuNanos() / 2e6);
+        measurePages(orderCounts.length, 10_000);
+        addSample("page_cache_us", measurePages(orderCounts.length, 10_000).cpuNanos() / 1e7);
         store.evictPageCache();
         ReadCost cold = measurePages(orderCounts.length, 1000);
         addSample("cold_us", cold.cpuNanos() / 1e6);
