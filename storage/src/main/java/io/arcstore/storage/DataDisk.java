@@ -37,6 +37,7 @@ final class DataDisk implements AutoCloseable {
     private final long totalBytes;
     private final BallastFile ballast;
     private volatile DiskSpace space;
+    private volatile boolean isDebtUrgent;
     private volatile boolean isClosed;
 
     // Guarded by this.
@@ -90,6 +91,11 @@ final class DataDisk implements AutoCloseable {
     /** Returns the last measurement, without blocking. */
     DiskSpace getSpace() {
         return space;
+    }
+
+    /** Returns {@link DiskBudget#isDebtUrgent} of the last measurement, without blocking. */
+    boolean isDebtUrgent() {
+        return isDebtUrgent;
     }
 
     /** Sets what each measurement calls. No call of the previous {@code poller} is in progress on return. */
@@ -156,6 +162,7 @@ final class DataDisk implements AutoCloseable {
             if (budget.lacksSpace(space.isFull())) {
                 resumeNanos = System.nanoTime() + RESUME_DELAY.toNanos();
             }
+            isDebtUrgent = budget.isDebtUrgent();
             publishSpace(budget.toDiskSpace(System.nanoTime() - resumeNanos < 0));
             ballast.resizeTo(releaseLimiter.chooseBallastBytes(budget, System.nanoTime()));
             return budget.getPollInterval();

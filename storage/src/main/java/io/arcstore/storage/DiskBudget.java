@@ -5,7 +5,8 @@ import java.time.Duration;
 
 /**
  * Divides the unused space of a disk at one moment. The reserve consists of the store's temporary space, the minimum
- * ballast, and headroom for the writes that are admitted before the leaders know that the disk is full.
+ * ballast, and headroom for the writes that are admitted before the leaders know that the disk is full. The debt of compactions
+ * counts as spare while the headroom lasts, so it delays the writer and refuses no write.
  */
 record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootprint footprint) {
     /** Compactions never get this part of the ballast. It is for the log records of deletes, and for starts. */
@@ -19,12 +20,17 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
 
     /** Returns whether the disk is so far from full that the temporary space needs no protection yet. */
     private boolean hasAmpleSpace() {
-        return getSpareBytes() > AMPLE_BYTES;
+        return getCurrentSpareBytes() > AMPLE_BYTES;
     }
 
     /** A full disk stays full until a quarter of the headroom is spare. */
     boolean lacksSpace(boolean wasFull) {
         return getSpareBytes() < (wasFull ? getHeadroomBytes() / 4 : 0);
+    }
+
+    /** Returns whether compactions must catch up before the tables grow much further. */
+    boolean isDebtUrgent() {
+        return footprint.debtBytes() > 0 && getCurrentSpareBytes() < 0 && getSpareBytes() >= 0;
     }
 
     DiskSpace toDiskSpace(boolean isFull) {
@@ -64,7 +70,14 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
         return Math.min(MAX_STEP_BYTES, getHeadroomBytes());
     }
 
+    /** Returns what is spare once the debt has returned. Half of the headroom must be unused at any time. */
     private long getSpareBytes() {
+        long unusedBytes = freeBytes + ballastBytes - footprint.flushBytes() - MIN_BALLAST_BYTES;
+        long settledBytes = getCurrentSpareBytes() + footprint.debtBytes();
+        return unusedBytes < getHeadroomBytes() / 2 ? getCurrentSpareBytes() : settledBytes;
+    }
+
+    private long getCurrentSpareBytes() {
         return freeBytes + ballastBytes - footprint.getTemporaryBytes() - MIN_BALLAST_BYTES - getHeadroomBytes();
     }
 

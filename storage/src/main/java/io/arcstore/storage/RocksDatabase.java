@@ -116,6 +116,16 @@ final class RocksDatabase implements AutoCloseable {
         return listener.measureWrittenBytes();
     }
 
+    /** Returns the size of the tables that are not live: replaced ones that are still in use, and new ones of compactions. */
+    long measureTransientBytes() throws RocksDBException {
+        if (rocks().getLongProperty("rocksdb.num-running-compactions") == 0) {
+            listener.forgetCompactions();
+        }
+        long retainedBytes = rocks().getLongProperty("rocksdb.total-sst-files-size")
+                - rocks().getLongProperty("rocksdb.live-sst-files-size");
+        return Math.max(0, retainedBytes) + listener.sumCompactionOutputBytes();
+    }
+
     RocksOptions options() {
         return options;
     }

@@ -29,6 +29,9 @@ final class RocksEventListener extends AbstractEventListener {
     /** A job writes one table at a time. */
     private final Map<Integer, File> unfinishedTablesByJobId = new ConcurrentHashMap<>();
 
+    /** The finished tables of each running compaction, which are not live yet. */
+    private final Map<Integer, Long> outputBytesByJobId = new ConcurrentHashMap<>();
+
     private final AtomicLong finishedTableBytes = new AtomicLong();
     private volatile @Nullable Handler handler;
 
@@ -54,6 +57,11 @@ final class RocksEventListener extends AbstractEventListener {
         this.restorer = restorer;
     }
 
+    /** RocksDB does not report the end of a cancelled compaction. */
+    void forgetCompactions() {
+        outputBytesByJobId.clear();
+    }
+
     /** Earlier events are dropped. A failed job is repeated. */
     void setHandler(Handler newHandler) {
         handler = newHandler;
@@ -73,6 +81,11 @@ final class RocksEventListener extends AbstractEventListener {
                         .sum();
     }
 
+    /** Returns the size of the finished tables of the running compactions. */
+    long sumCompactionOutputBytes() {
+        return outputBytesByJobId.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     @Override
     public void onTableFileCreationStarted(TableFileCreationBriefInfo creation) {
         unfinishedTablesByJobId.put(creation.getJobId(), new File(creation.getFilePath()));
@@ -82,6 +95,9 @@ final class RocksEventListener extends AbstractEventListener {
     public void onTableFileCreated(TableFileCreationInfo creation) {
         finishedTableBytes.addAndGet(creation.getFileSize());
         unfinishedTablesByJobId.remove(creation.getJobId());
+        if (creation.getReason() == TableFileCreationReason.COMPACTION) {
+            outputBytesByJobId.merge(creation.getJobId(), creation.getFileSize(), Long::sum);
+        }
         RocksDBException result = new RocksDBException(creation.getStatus());
         if (RocksErrors.hasStatus(result, Status.Code.Ok)) {
             copies.copyTable(
@@ -105,6 +121,7 @@ final class RocksEventListener extends AbstractEventListener {
 
     @Override
     public void onCompactionCompleted(RocksDB rocks, CompactionJobInfo job) {
+        outputBytesByJobId.remove(job.jobId());
         RocksDBException result = new RocksDBException(job.status());
         if (RocksErrors.hasStatus(result, Status.Code.Ok)) {
             reportFilesChanged();

@@ -71,9 +71,8 @@ final class RocksOptions implements AutoCloseable {
     }
 
     /** Returns the input of the compactions that can run together: that of level 0, which has no limit, and two others. */
-    long getCompactionBytes(TableStatistics tables) {
-        long topLevelBytes = Math.max(tables.topLevelBytes(), 2 * MEMTABLES_PER_TOP_LEVEL * memtableBytes);
-        return topLevelBytes + 2 * maxCompactionBytes;
+    long getCompactionBytes(long topLevelBytes) {
+        return Math.max(topLevelBytes, 2 * MEMTABLES_PER_TOP_LEVEL * memtableBytes) + 2 * maxCompactionBytes;
     }
 
     /** Returns how many threads of one kind may read tables at once. */

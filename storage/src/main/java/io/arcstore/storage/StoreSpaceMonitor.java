@@ -61,12 +61,12 @@ final class StoreSpaceMonitor implements AutoCloseable {
 
     /**
      * Blocks the writer while all memtables are full, or a flush can make room for {@code batchBytes}. Inside RocksDB it would
-     * also block the request that repeats a failed flush. It also delays the writer while compactions are far behind.
+     * also block the request that repeats a failed flush. It also delays the writer while compactions are far behind, or their debt takes the reserve of the disk.
      */
     void awaitFreeMemtable(long batchBytes) throws RocksDBException {
         long deadlineNanos =
                 System.nanoTime() + Math.min(MAX_BACKLOG_DELAY_NANOS, batchBytes * BACKLOG_DELAY_NANOS_PER_BYTE);
-        while (isBacklogLarge && System.nanoTime() - deadlineNanos < 0) {
+        while ((isBacklogLarge || disk.isDebtUrgent()) && System.nanoTime() - deadlineNanos < 0) {
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
         long maxBytes = database.options().getMaxMemtableTotalBytes() - batchBytes;
@@ -130,12 +130,16 @@ final class StoreSpaceMonitor implements AutoCloseable {
                 || (reclaimer.isBusy() && garbageBytes > Math.max(MIN_BACKLOG_GARBAGE_BYTES, tables.fileBytes() / 2));
         reclaimer.reportGarbage(Horizon.measureHorizon(rocks), tables.fileBytes(), garbageBytes);
         long metadataBytes = rocks.getLongProperty(metadata, "rocksdb.live-sst-files-size");
+        long compactionBytes = database.options().getCompactionBytes(tables.topLevelBytes());
+        long backlogBytes = Math.min(tables.fileBytes(), compactionBytes)
+                - Math.min(tables.fileBytes(), database.options().getCompactionBytes(0));
         return new StoreFootprint(
                 ParitySidecar.addSidecarBytes(tables.fileBytes()),
                 tables.getCompressionRatio(),
                 ParitySidecar.addSidecarBytes(
                         rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables") + metadataBytes),
-                ParitySidecar.addSidecarBytes(database.options().getCompactionBytes(tables)),
+                ParitySidecar.addSidecarBytes(compactionBytes),
+                ParitySidecar.addSidecarBytes(database.measureTransientBytes() + backlogBytes),
                 database.measureWrittenBytes(),
                 isFlushDue
                         || reclaimer.isBusy()
