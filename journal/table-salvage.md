@@ -1,5 +1,7 @@
 # Salvaging damaged tables
 
+A salvage now runs only for damage beyond [parity](table-parity.md).
+
 ## Problem
 
 One flipped bit in a different block of each node's largest table made all three nodes quarantine their stores: 36,840 of 200,000 documents
