@@ -66,6 +66,12 @@ With the default budget (2 million steps plus 100 per call), on seeds not used f
 | 100,000 histories like A with 20% unknown | All accepted; 28 s including generation, about 2 ms of one core each |
 | 10 million calls, 4,000 roots, 8 clients and 50 order ids each, 2% unknown | Accepted in 11.0 s and 12.0 s; the history takes 3.0 GB of heap |
 
+## A second order
+
+Simulator seed 93539 ended as UNKNOWN after 30 million steps with the penalty of 32, and linearizes with 2. The same happens to 20 concurrent writes that
+are followed by a necessary unknown one: every order of the 20 is tried first. Since no single penalty suits both this and the histories above, a search
+that ends without a verdict is repeated with 2. Each order gets half of the budget, and the default budgets were doubled, so no earlier verdict is lost.
+
 ## Evidence that the verdicts are right
 
 - All 108 histories of Porcupine's test data get their known verdict from the generic search.

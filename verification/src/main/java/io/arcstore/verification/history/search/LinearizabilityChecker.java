@@ -13,12 +13,26 @@ public final class LinearizabilityChecker {
     /** Smaller histories stay on the caller's thread. */
     private static final int MIN_PARALLEL_OPERATION_COUNT = 20_000;
 
+    /** The best single penalty; see journal/history-checker.md. */
+    private static final int FIRST_PENALTY = 32;
+
+    /** For a history in which many concurrent operations precede a necessary optional one. */
+    private static final int SECOND_PENALTY = 2;
+
     private LinearizabilityChecker() {}
 
-    /** Searches for a linearization of {@code history}; returns UNKNOWN after about {@code maxStepCount} steps. */
+    /**
+     * Searches for a linearization of {@code history} in up to two orders, each with half of {@code maxStepCount}, and returns
+     * UNKNOWN if neither ends. The order affects only the cost of a verdict.
+     */
     public static <S, O> CheckResult checkHistory(
             Model<S, O> model, List<TimedOperation<O>> history, long maxStepCount) {
-        return new LinearizationSearch<>(model, history).runSearch(maxStepCount);
+        CheckResult first = new LinearizationSearch<>(model, history, FIRST_PENALTY).runSearch(maxStepCount / 2);
+        if (first.verdict() != Verdict.UNKNOWN) {
+            return first;
+        }
+        CheckResult second = new LinearizationSearch<>(model, history, SECOND_PENALTY).runSearch(maxStepCount / 2);
+        return new CheckResult(second.verdict(), first.stepCount() + second.stepCount(), second.explanation());
     }
 
     /**

@@ -28,12 +28,12 @@ import org.jspecify.annotations.Nullable;
  * affects only the cost: VIOLATION is returned only when no node remains.
  */
 final class LinearizationSearch<S, O> {
-    /** The number of required operations to backtrack over before one more optional operation is tried; see journal/history-checker.md. */
-    private static final int OPTIONAL_OPERATION_PENALTY = 32;
-
     private static final int EXPLAINED_PREFIX_LENGTH = 8;
 
     private final Model<S, O> model;
+    /** The number of required operations to backtrack over before one more optional operation is tried. */
+    private final int optionalOperationPenalty;
+
     private final List<TimedOperation<O>> required;
     private final List<TimedOperation<O>> optional;
     private final Map<MemoKey<S>, List<BitSet>> usedSetsByKey = new HashMap<>();
@@ -42,7 +42,8 @@ final class LinearizationSearch<S, O> {
     private long stepCount;
     private long nodeCount;
 
-    LinearizationSearch(Model<S, O> model, List<TimedOperation<O>> history) {
+    LinearizationSearch(Model<S, O> model, List<TimedOperation<O>> history, int optionalOperationPenalty) {
+        this.optionalOperationPenalty = optionalOperationPenalty;
         List<TimedOperation<O>> sorted = new ArrayList<>(history);
         sorted.sort(Comparator.comparingLong(TimedOperation::invokedAt));
         this.model = model;
@@ -246,13 +247,13 @@ final class LinearizationSearch<S, O> {
             this.state = state;
             this.frontier = frontier;
             this.usedOptional = used;
-            this.basePriority = frontier.countLinearized() - (long) OPTIONAL_OPERATION_PENALTY * used.cardinality();
+            this.basePriority = frontier.countLinearized() - (long) optionalOperationPenalty * used.cardinality();
         }
 
         long getPriority() {
             return alternativeIndex < frontier.candidates.length
                     ? basePriority
-                    : basePriority - OPTIONAL_OPERATION_PENALTY;
+                    : basePriority - optionalOperationPenalty;
         }
 
         @Override

@@ -60,6 +60,16 @@ class LinearizabilityCheckerTest {
     }
 
     @Test
+    void optionalOperationIsFoundBehindMoreReorderingsThanTheBudget() {
+        for (int index = 0; index < 20; index++) {
+            addCall(Kind.WRITE, index + ",", 1, 2);
+        }
+        addCall(Kind.WRITE, "optional", 3, NEVER);
+        addCall(Kind.READ, "optional", 4, 5);
+        assertThat(checkHistory().verdict()).isEqualTo(Verdict.LINEARIZABLE);
+    }
+
+    @Test
     void exhaustedBudgetGivesUnknownAndAViolationElsewhereOverridesIt() {
         for (int index = 0; index < 20; index++) {
             addCall(Kind.APPEND, index + ",", 1, 2);
