@@ -124,8 +124,8 @@ After the fix for 57320, 3 of seeds 1 to 100,000 failed, and 1 of the next 40,00
 | Seeds | What happened |
 |---|---|
 | 4704 | A follower was suspended before a split, and the leader restarted, which lost [its state at the split](damage-repair.md#splits). Both followers ended without a new arc, and the leader was damaged before either had its snapshot. That range is lost. |
-| 93539 | The history checker gave no verdict. Not examined. |
-| 109479 | A write had an unknown outcome in a run without faults. Not examined. |
+| 93539 | The history checker gave no verdict. Fixed by a [second search order](history-checker.md#a-second-order). |
+| 109479 | A keyed cross-arc write was proposed in a group that ended at another write's failed condition. Meanwhile the arc ran out of memory for keys, and a refusal after a proposal is an unknown outcome. Fixed: a write that was proposed, and a retry that may have been, need no room for their key. |
 | 98587 | An idle leader notices a paused peer up to 3.4 s late, but `MinorityOutage` allows 2 s before it reboots another owner. The arc then waits for the paused one. Since fixed: the 10 s until a demotion count from the last frame, and a follower that loses a peer wakes its leader. |
 
 ## How sensitive the seeds are

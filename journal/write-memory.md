@@ -55,3 +55,15 @@ waits for its validation first. Four further runs lost no node, and had at most 
 - Open transactions are limited where they begin. A follower of many leaders can hold one large transaction of each.
 - The state of an arc, with its open transaction, is encoded again for each store batch that changes the arc.
 - Under that load, a small put and patch together took up to 11 s, on an overloaded machine. Large transactions can be aborted with `UNAVAILABLE`.
+
+## A single writer was refused
+
+`WriteMemoryIT` sometimes got `OVERLOADED` from one sequential client. A write is acknowledged when a majority has logged it and its leader has applied it, so
+the leader of the next write can still hold the previous one as a follower. The test was first changed to repeat such writes; that hid the defect, and is reverted.
+
+| Option | Result |
+|---|---|
+| The client repeats `OVERLOADED` | Not built: under real overload it multiplies the largest requests. |
+| Always admit one write per leader beyond the limit | Not built: the heap at `--memory 512m` has no room for another batch of 16 MiB. |
+| Queue every write | Not built: a refusal under overload would come late. |
+| **One write per node waits, for up to 5 s** | A single client has one write at a time, so it waits. A second writer is refused at once, as before. The waiting request is already charged to the request budget. |

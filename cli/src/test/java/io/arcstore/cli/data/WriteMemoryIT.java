@@ -8,8 +8,6 @@ import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.Arc;
-import io.arcstore.model.ArcstoreException;
-import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.routing.Operation;
@@ -67,9 +65,9 @@ class WriteMemoryIT {
     @Test
     void deeplyNestedDocumentIsPatchedWithItself() {
         byte[] document = createNestedObject("m", 20, Limits.MAX_DOCUMENT_BYTES);
-        repeatWhileOverloaded(() -> client.put("nested/1", document));
+        client.put("nested/1", document);
 
-        repeatWhileOverloaded(() -> client.patch("nested/1", document));
+        client.patch("nested/1", document);
 
         assertThat(Arrays.equals(client.get("nested/1").orElseThrow().getJson(), document))
                 .isTrue();
@@ -80,8 +78,7 @@ class WriteMemoryIT {
         int rootCount = 16;
         for (int root = 0; root < rootCount; root++) {
             for (int index = 0; index < 4; index++) {
-                String coordinate = "large/" + root + "/" + index;
-                repeatWhileOverloaded(() -> client.put(coordinate, LARGE_DOCUMENT));
+                client.put("large/" + root + "/" + index, LARGE_DOCUMENT);
             }
         }
 
@@ -101,8 +98,7 @@ class WriteMemoryIT {
     void manyPartitionsPreparePatchesOfLargeDocuments() {
         int partitionCount = 32;
         splitRoot("pieces/1", IntStream.range(1, partitionCount));
-        IntStream.range(0, partitionCount)
-                .forEach(index -> repeatWhileOverloaded(() -> client.put("pieces/1/" + index, LARGE_DOCUMENT)));
+        IntStream.range(0, partitionCount).forEach(index -> client.put("pieces/1/" + index, LARGE_DOCUMENT));
 
         client.batch(createBatch(partitionCount, index -> Operation.patch("pieces/1/" + index, SMALL_PATCH)));
 
@@ -116,11 +112,9 @@ class WriteMemoryIT {
         byte[] patch = createNestedObject("new", 127, halfBytes);
         splitRoot("doubled/split", IntStream.of(1));
         for (String root : List.of("doubled/whole", "doubled/split")) {
-            repeatWhileOverloaded(() ->
-                    client.batch(createBatch(8, index -> Operation.put(root + "/" + index, document))));
+            client.batch(createBatch(8, index -> Operation.put(root + "/" + index, document)));
 
-            repeatWhileOverloaded(() ->
-                    client.batch(createBatch(8, index -> Operation.patch(root + "/" + index, patch))));
+            client.batch(createBatch(8, index -> Operation.patch(root + "/" + index, patch)));
 
             assertThat(client.get(root + "/7").orElseThrow().getJson().length)
                     .isEqualTo(document.length + patch.length - 1);
@@ -132,9 +126,9 @@ class WriteMemoryIT {
         String suffix = "x".repeat(Limits.MAX_COORDINATE_BYTES - 30);
         int subtreeCount = 120;
         IntStream.range(0, subtreeCount)
-                .forEach(subtree -> repeatWhileOverloaded(() -> client.batch(createBatch(
+                .forEach(subtree -> client.batch(createBatch(
                         Limits.MAX_BATCH_OPERATIONS,
-                        index -> Operation.put("trees/1/" + subtree + "/" + index + suffix, SMALL_PATCH)))));
+                        index -> Operation.put("trees/1/" + subtree + "/" + index + suffix, SMALL_PATCH))));
 
         client.batch(createBatch(subtreeCount, subtree -> Operation.deleteSubtree("trees/1/" + subtree)));
 
@@ -144,19 +138,6 @@ class WriteMemoryIT {
                         .getFirst()
                         .documents())
                 .isEmpty();
-    }
-
-    /** A leader refuses a large write while it still applies an earlier one as a follower of another arc. */
-    private static void repeatWhileOverloaded(Runnable write) {
-        TestCluster.waitUntil("a large write is admitted", () -> {
-            try {
-                write.run();
-                return true;
-            } catch (ArcstoreException refusal) {
-                assertThat(refusal.getCode()).as(refusal::getMessage).isEqualTo(ErrorCode.OVERLOADED);
-                return false;
-            }
-        });
     }
 
     private static void splitRoot(String root, IntStream boundaries) {

@@ -39,6 +39,11 @@ public final class WriteService {
 
     private static final long UNSEAL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Half the default timeout of a client, so that it receives the refusal instead of an unknown outcome. */
+    private static final long CAPACITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long CAPACITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final ArcScanner scanner;
@@ -46,6 +51,7 @@ public final class WriteService {
     private final TransactionGroups groups;
     private final KeyAdmission keyAdmission;
     private final UnsealRequester unsealer;
+    private boolean isWriteAwaitingCapacity;
 
     /** Starts to remove the seals of the arc {@code arcId}, in which a put waits at {@code position}. */
     public interface UnsealRequester {
@@ -64,17 +70,21 @@ public final class WriteService {
 
     public void onWrite(Request.Write write, Consumer<Response> responder) {
         context.counters().add(Counter.WRITES, write.canTakeEffect() ? 1 : 0);
+        startWrite(write, responder, context.getNanos());
+    }
+
+    private void startWrite(Request.Write write, Consumer<Response> responder, long arrivalNanos) {
         ArcReplica replica = write.arcId() == Arc.CONTROLLER_ID ? null : replicas.find(write.arcId());
         if (replica == null || !replica.getRaft().isLeader()) {
             responder.accept(errorResponses.createNotOwner(write.arcId(), write.root(), "does not lead"));
             return;
         }
         if (replica.isOverloaded() || context.log().isOverCapacity()) {
-            responder.accept(errorResponses.createOverloaded(write.arcId()));
+            restartOrRefuse(write, responder, arrivalNanos);
             return;
         }
         RootDepths rootDepths = context.topology().get().getSettings().rootDepths();
-        PendingWrite pending = new PendingWrite(replica, write, responder);
+        PendingWrite pending = new PendingWrite(replica, write, responder, arrivalNanos);
         if (!WriteValidator.isLarge(write)) {
             pending.onValidated(WriteValidator.findRefusal(write, rootDepths));
             return;
@@ -82,19 +92,42 @@ public final class WriteService {
         ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
         Request.Write shared = machine.getTransactions().shareMutations(write);
         if (shared != null) {
-            new PendingWrite(replica, shared, responder).admit();
+            new PendingWrite(replica, shared, responder, arrivalNanos).admit();
         } else if (machine.getResults().find(write.id()) != null
                 || replicas.getWriteBudgets().admitWrite(replica, write)) {
             pending.prepareOffLoop(rootDepths);
         } else {
+            restartOrRefuse(write, responder, arrivalNanos);
+        }
+    }
+
+    private void restartOrRefuse(Request.Write write, Consumer<Response> responder, long arrivalNanos) {
+        if (!tryAwaitCapacity(arrivalNanos, () -> startWrite(write, responder, arrivalNanos))) {
             responder.accept(errorResponses.createOverloaded(write.arcId()));
         }
+    }
+
+    /**
+     * Schedules {@code retry}, unless another write waits or this one has timed out. A follower applies a write after its
+     * acknowledgement, so a single client can find the memory of a node taken by its own previous write. That is no overload.
+     */
+    private boolean tryAwaitCapacity(long arrivalNanos, Runnable retry) {
+        if (isWriteAwaitingCapacity || context.getNanos() - arrivalNanos >= CAPACITY_TIMEOUT_NANOS) {
+            return false;
+        }
+        isWriteAwaitingCapacity = true;
+        context.scheduler().schedule(CAPACITY_POLL_NANOS, () -> {
+            isWriteAwaitingCapacity = false;
+            retry.run();
+        });
+        return true;
     }
 
     private final class PendingWrite implements TransactionGroups.Candidate {
         private final ArcReplica replica;
         private final Request.Write write;
         private final Consumer<Response> responder;
+        private final long arrivalNanos;
         private final long deadlineNanos = context.getNanos() + WAIT_NANOS;
         /** Above 0, this attempt may be in a transaction, so no refusal may claim that it had no effect. */
         private int proposalCount;
@@ -102,7 +135,8 @@ public final class WriteService {
         private byte @Nullable [] encodedCommand;
         private @Nullable Command largeCommand;
 
-        PendingWrite(ArcReplica replica, Request.Write write, Consumer<Response> responder) {
+        PendingWrite(ArcReplica replica, Request.Write write, Consumer<Response> responder, long arrivalNanos) {
+            this.arrivalNanos = arrivalNanos;
             this.replica = replica;
             this.write = write;
             this.responder = responder;
@@ -175,15 +209,14 @@ public final class WriteService {
                 onOutcome(errorResponses.describeDamage(write.arcId()));
             } else if (addsData() && isAnyDiskFull(machine.getArc())) {
                 refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
-            } else if (write.id().key() != null && !keyAdmission.canRecordKey(machine.getResults())) {
+            } else if (needsKeyAdmission() && !keyAdmission.canRecordKey(machine.getResults())) {
                 refuse(
                         ErrorCode.OVERLOADED,
                         "arc " + write.arcId() + " holds "
                                 + machine.getResults().getKeyCount()
                                 + " unexpired idempotency keys, and has no memory for more");
             } else if (!replicas.getWriteBudgets().admitWrite(replica, write)) {
-                context.counters().increment(Counter.OVERLOAD_REFUSALS);
-                refuse(ErrorCode.OVERLOADED, "node " + context.nodeId() + " has too many bytes of writes in progress");
+                awaitCapacity();
             } else if (write.isCrossArc()) {
                 groups.addCandidate(replica, this);
             } else if (machine.findSealedPut(write) != null) {
@@ -227,6 +260,18 @@ public final class WriteService {
             } else {
                 replica.await(() -> !mustWait(), deadlineNanos, this::admit);
             }
+        }
+
+        private void awaitCapacity() {
+            if (!tryAwaitCapacity(arrivalNanos, this::admit)) {
+                context.counters().increment(Counter.OVERLOAD_REFUSALS);
+                refuse(ErrorCode.OVERLOADED, "node " + context.nodeId() + " has too many bytes of writes in progress");
+            }
+        }
+
+        /** Refusing a write that may have been proposed would leave its outcome unknown. */
+        private boolean needsKeyAdmission() {
+            return write.id().key() != null && proposalCount == 0 && !write.isRetry();
         }
 
         private void awaitUnsealing(ArcStateMachine machine) {

@@ -101,6 +101,24 @@ class IdempotencyKeyTest {
         assertThat(writeBatch("key99", "1")).isInstanceOf(Long.class);
     }
 
+    /** A failed condition ends a group. Its later writes are proposed again, after the earlier ones have taken the last keys. */
+    @Test
+    void crossArcWriteThatWasProposedIsNotRefusedForItsKey() {
+        splitAt("sellers/1/orders/50");
+        // The budget holds 50 keys.
+        IntStream.range(0, 48).forEach(index -> writeBatch("earlier" + index, "1"));
+
+        List<CompletableFuture<Object>> results = IntStream.range(0, 6)
+                .mapToObj(index -> startBatch(
+                        "key" + index,
+                        "1",
+                        index % 3 == 1 ? Operation.check(SECOND).ifAbsent() : Operation.put(SECOND, new byte[] {'1'})))
+                .toList();
+
+        assertThat(results.stream().map(this::awaitResult)).doesNotContain(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(writeBatch("later", "1")).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
     private void splitAt(String coordinate) {
         cluster.getOperator().requestRangeSplit(coordinate).awaitValue();
         cluster.awaitHealthy();
@@ -112,9 +130,12 @@ class IdempotencyKeyTest {
     }
 
     private CompletableFuture<Object> startBatch(String key, String json) {
-        List<Operation> batch = List.of(
-                Operation.put(FIRST, json.getBytes(UTF_8)).withIdempotencyKey(key),
-                Operation.put(SECOND, json.getBytes(UTF_8)));
+        return startBatch(key, json, Operation.put(SECOND, json.getBytes(UTF_8)));
+    }
+
+    private CompletableFuture<Object> startBatch(String key, String json, Operation secondOperation) {
+        List<Operation> batch =
+                List.of(Operation.put(FIRST, json.getBytes(UTF_8)).withIdempotencyKey(key), secondOperation);
         CompletableFuture<Object> result = new CompletableFuture<>();
         cluster.createClient()
                 .getProcess()

@@ -4,6 +4,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.ErrorCode;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.PartitionRequest;
@@ -46,6 +47,27 @@ class WriteBudgetTest extends Scenario {
                         .mapToLong(WriteBudgetTest::countUnappliedBytes)
                         .sum())
                 .isBetween(limitBytes, limitBytes + 2L * DOCUMENT_BYTES);
+    }
+
+    @Test
+    void oneLargeWriteWaitsForTheBacklogOfItsLeaderAndASecondIsRefused() {
+        moveLeadership(1, "n1");
+        moveLeadership(2, "n2");
+        String followedRoot = addRootInArc(1);
+        String ledRoot = addRootInArc(2);
+        long limitBytes = CONFIG.options().memory().getUnappliedLogBytes();
+        enableUntilHealed(getDisk("n2")::setStoreHung);
+        client.setPadding(() -> DOCUMENT_BYTES);
+        for (int number = 0; countUnappliedBytes(getReplica(1)) < limitBytes; number++) {
+            client.put(followedRoot + "/profile", createValue(number)).awaitValue();
+        }
+
+        Reply<Long> first = client.put(ledRoot + "/profile", OLD_VALUE);
+        cluster.runFor(50 * MILLISECOND);
+        assertThat(awaitErrorCode(client.put(ledRoot + "/billing", NEW_VALUE))).isEqualTo(ErrorCode.OVERLOADED);
+        healCluster();
+
+        assertThat(awaitErrorCode(first)).isNull();
     }
 
     @Test
