@@ -125,7 +125,7 @@ public final class Node implements NodeEndpoint {
         Outbox outbox = new Outbox(ports, topology, counters, flushTask);
         // The loss of a peer is activity, so this timeout keeps the node active until that peer is demoted.
         activity = new ActivityTimer(scheduler, options.demotionNanos(), this::runPeriodicWork);
-        PeerMonitor peers = new PeerMonitor(scheduler, outbox, activity, options.demotionNanos());
+        PeerMonitor peers = new PeerMonitor(nodeId, scheduler, outbox, activity, options.demotionNanos());
         PeerCalls calls = new PeerCalls(nodeId, ports, outbox, this::onPeerRequest);
         SharedLog log = new SharedLog(
                 ports.log(),
@@ -251,7 +251,7 @@ public final class Node implements NodeEndpoint {
                 || !topologyService.admitFrame(peerId, frame)) {
             return;
         }
-        context.peers().onFrame(peerId, frame.incarnation());
+        context.peers().onFrame(peerId, frame);
         for (PeerMessage message : frame.messages()) {
             onPeerMessage(peerId, message);
         }
@@ -381,7 +381,8 @@ public final class Node implements NodeEndpoint {
     }
 
     private void runPeriodicWork() {
-
+        context.peers()
+                .measureDelays(context.log().takeMaxSyncNanos(), context.store().isOverCapacity(1));
         sendHeartbeats();
         replicas.runMaintenance();
         if (checkpointer.runMaintenance()) {

@@ -16,9 +16,15 @@ public sealed interface PeerMessage {
      * @param isPeriodic whether the sender is active and shares an arc with the receiver, and so expects heartbeats in return
      * @param isReceiving whether the sender has recently heard from the receiver
      * @param leadershipDigest a hash of the arcs and terms in which the sender leads the receiver
+     * @param delays null from a node of protocol 4
      */
     @Tag(5047)
-    record Heartbeat(boolean isPeriodic, boolean isReceiving, NodeHealth health, long leadershipDigest)
+    record Heartbeat(
+            boolean isPeriodic,
+            boolean isReceiving,
+            NodeHealth health,
+            long leadershipDigest,
+            @OptionalField(1) @Nullable DelayReport delays)
             implements PeerMessage {}
 
     /** Sent when the digest of a heartbeat does not match; answered with {@link LedArcs}. */

@@ -6,10 +6,12 @@ import io.arcstore.node.port.Transport;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Collects the messages of one iteration of the event loop into one frame per peer. It drops those that the
@@ -20,6 +22,7 @@ public final class Outbox {
     private static final long MAX_FRAME_PAYLOAD_BYTES = 4 << 20;
 
     private final Transport transport;
+    private final Scheduler scheduler;
     private final TopologyCache topology;
     private final Counters counters;
     private final long incarnation;
@@ -34,6 +37,7 @@ public final class Outbox {
     /** {@code flushTask} must call {@link #flush}, after every other part of the node has added its messages. */
     public Outbox(NodePorts ports, TopologyCache topology, Counters counters, DeferredTask flushTask) {
         this.transport = ports.transport();
+        this.scheduler = ports.scheduler();
         this.incarnation = ports.random().nextLong(1, Long.MAX_VALUE);
         this.topology = topology;
         this.counters = counters;
@@ -89,6 +93,7 @@ public final class Outbox {
                         incarnation,
                         current.getEpoch(),
                         frame.messages,
-                        current.getHistory().getRecoveryId()));
+                        current.getHistory().getRecoveryId(),
+                        TimeUnit.NANOSECONDS.toMicros(scheduler.getNanos())));
     }
 }

@@ -1,9 +1,13 @@
 package io.arcstore.node.core;
 
+import io.arcstore.protocol.DelayReport;
 import io.arcstore.protocol.NodeHealth;
+import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage.Heartbeat;
 import io.arcstore.protocol.Scheduler;
+import io.arcstore.raft.NodeSpeed;
 import io.arcstore.raft.PeerState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +36,13 @@ public final class PeerMonitor {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
 
+    private final String ownId;
     private final Scheduler scheduler;
     private final Outbox outbox;
     private final ActivityTimer activity;
     private final long demotionNanos;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final SlowNodeDetector detector = new SlowNodeDetector();
     private BiConsumer<String, Boolean> listener = (peerId, hasRestarted) -> {};
     private NodeHealth ownHealth = NodeHealth.HEALTHY;
     private long lastRoundNanos;
@@ -46,6 +52,7 @@ public final class PeerMonitor {
         final String id;
         PeerState state = PeerState.UNREACHABLE;
         NodeHealth health = NodeHealth.HEALTHY;
+        LinkDelay link = new LinkDelay();
         long reachabilityChangeNanos;
         long lastFrameNanos;
         /** Unlike {@link #lastFrameNanos}, it does not move when the timeouts restart. */
@@ -64,7 +71,8 @@ public final class PeerMonitor {
         }
     }
 
-    public PeerMonitor(Scheduler scheduler, Outbox outbox, ActivityTimer activity, long demotionNanos) {
+    public PeerMonitor(String ownId, Scheduler scheduler, Outbox outbox, ActivityTimer activity, long demotionNanos) {
+        this.ownId = ownId;
         this.scheduler = scheduler;
         this.outbox = outbox;
         this.activity = activity;
@@ -79,6 +87,39 @@ public final class PeerMonitor {
     public PeerState getState(String peerId) {
         Peer peer = peers.get(peerId);
         return peer == null ? PeerState.UNREACHABLE : peer.state;
+    }
+
+    /** Returns what {@code nodeId}, which may be this node, has last concluded about itself. */
+    public NodeSpeed getSpeed(String nodeId) {
+        if (nodeId.equals(ownId)) {
+            return detector.isSlow() ? NodeSpeed.SLOW : NodeSpeed.NORMAL;
+        }
+        Peer peer = peers.get(nodeId);
+        DelayReport report = peer == null ? null : peer.link.findReport();
+        if (report == null) {
+            return NodeSpeed.UNKNOWN;
+        }
+        return report.isSlow() ? NodeSpeed.SLOW : NodeSpeed.NORMAL;
+    }
+
+    public boolean isSlow(String nodeId) {
+        return getSpeed(nodeId) == NodeSpeed.SLOW;
+    }
+
+    /**
+     * Ends a round of measurements.
+     *
+     * @param isApplyingBlocked whether committed entries wait for the store, which counts as a wait of a whole round
+     */
+    public void measureDelays(long maxSyncNanos, boolean isApplyingBlocked) {
+        List<LinkDelay> links = new ArrayList<>();
+        for (Peer peer : peers.values()) {
+            if (peer.isSharingArc && peer.state.isReachable() && peer.link.findReport() != null) {
+                links.add(peer.link);
+            }
+        }
+        long diskNanos = Math.max(maxSyncNanos, isApplyingBlocked ? ActivityTimer.ACTIVE_INTERVAL_NANOS : 0);
+        detector.completeRound(links, TimeUnit.NANOSECONDS.toMicros(diskNanos));
     }
 
     public NodeHealth getOwnHealth() {
@@ -134,14 +175,18 @@ public final class PeerMonitor {
         }
     }
 
-    public void onFrame(String peerId, long incarnation) {
+    public void onFrame(String peerId, PeerFrame frame) {
         Peer peer = getPeer(peerId);
         peer.lastFrameNanos = scheduler.getNanos();
         peer.lastHeardNanos = peer.lastFrameNanos;
-        boolean hasRestarted = peer.incarnation != 0 && peer.incarnation != incarnation;
-        peer.incarnation = incarnation;
+        boolean hasRestarted = peer.incarnation != 0 && peer.incarnation != frame.incarnation();
+        peer.incarnation = frame.incarnation();
         if (hasRestarted) {
             peer.isHearingThisNode = false;
+            peer.link = new LinkDelay();
+        }
+        if (frame.sentMicros() != PeerFrame.NO_TIME) {
+            peer.link.recordFrame(TimeUnit.NANOSECONDS.toMicros(peer.lastFrameNanos) - frame.sentMicros());
         }
         if (!peer.isHeard || hasRestarted) {
             peer.isHeard = true;
@@ -156,6 +201,7 @@ public final class PeerMonitor {
         Peer peer = getPeer(peerId);
         peer.isHearingThisNode = heartbeat.isReceiving();
         peer.health = heartbeat.health();
+        peer.link.recordReport(heartbeat.delays());
         peer.lastHeartbeatNanos = peer.lastFrameNanos;
         updateState(peer, false);
         if (heartbeat.isPeriodic() && !isMonitoring(peer)) {
@@ -195,7 +241,8 @@ public final class PeerMonitor {
     }
 
     private void sendHeartbeat(Peer peer) {
-        outbox.send(peer.id, new Heartbeat(isMonitoring(peer), peer.isHeard, ownHealth, peer.leadershipDigest));
+        DelayReport delays = detector.createReport(peer.link);
+        outbox.send(peer.id, new Heartbeat(isMonitoring(peer), peer.isHeard, ownHealth, peer.leadershipDigest, delays));
     }
 
     private void updateState(Peer peer, boolean hasRestarted) {

@@ -41,6 +41,7 @@ public final class SharedLog {
     private long appendedBytes;
     private long syncedBytes;
     private long entryCount;
+    private long maxSyncNanos;
     private long openSequence = 1;
     private long durableSequence;
     private long requiredSequence = openSequence;
@@ -156,7 +157,7 @@ public final class SharedLog {
         long submittedBytes = appendedBytes;
         appendStartNanos.addLast(nanoClock.getAsLong());
         logStore.append(records, () -> {
-            appendStartNanos.removeFirst();
+            maxSyncNanos = Math.max(maxSyncNanos, nanoClock.getAsLong() - appendStartNanos.removeFirst());
             syncedBytes = submittedBytes;
             durableSequence = sequence;
             requireSequence(sequence);
@@ -184,7 +185,14 @@ public final class SharedLog {
     }
 
     public boolean isStalled() {
-        return !appendStartNanos.isEmpty() && nanoClock.getAsLong() - appendStartNanos.getFirst() > STALL_NANOS;
+        return getPendingSyncNanos() > STALL_NANOS;
+    }
+
+    /** Returns the longest time that an append has taken since the previous call, or is still taking. */
+    public long takeMaxSyncNanos() {
+        long nanos = Math.max(maxSyncNanos, getPendingSyncNanos());
+        maxSyncNanos = 0;
+        return nanos;
     }
 
     public DiskSpace getDiskSpace() {
@@ -214,6 +222,10 @@ public final class SharedLog {
     /** See {@link LogStore#mapTemporaryFile}. */
     public LongBuffer mapTemporaryFile(int longCount) {
         return logStore.mapTemporaryFile(longCount);
+    }
+
+    private long getPendingSyncNanos() {
+        return appendStartNanos.isEmpty() ? 0 : nanoClock.getAsLong() - appendStartNanos.getFirst();
     }
 
     private void addRecord(WalRecord record) {

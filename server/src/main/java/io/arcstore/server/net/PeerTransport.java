@@ -99,7 +99,7 @@ final class PeerTransport implements Transport {
         if (!others.isEmpty()) {
             getLink(peerId, false).send(frame.withMessages(others));
         }
-        getLink(peerId, true).send(frame.withMessages(bulkMessages));
+        getLink(peerId, true).send(frame.withBulkMessages(bulkMessages));
     }
 
     @Override

@@ -77,7 +77,7 @@ class PeerTransportTest {
         void sendFrame(Endpoint receiver) {
             loop.execute(() -> {
                 transport.setAddress(receiver.nodeId, "127.0.0.1:" + receiver.port);
-                transport.send(receiver.nodeId, new PeerFrame("test", 1, 1, List.of(), 0));
+                transport.send(receiver.nodeId, new PeerFrame("test", 1, 1, List.of(), 0, PeerFrame.NO_TIME));
             });
         }
 
