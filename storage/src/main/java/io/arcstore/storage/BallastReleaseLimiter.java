@@ -7,9 +7,13 @@ import java.util.concurrent.TimeUnit;
  * takes is replaced only slowly, so that it cannot drain the temporary space. It is not thread-safe.
  */
 final class BallastReleaseLimiter {
+    /** What writes that have found the disk full may release beyond the bucket, once until a whole step is free again. */
+    static final long OVERDRAFT_BYTES = 4 << 20;
+
     private static final long REFILL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private long allowedBytes = DiskBudget.MAX_STEP_BYTES;
+    private long overdraftBytes = OVERDRAFT_BYTES;
     private long lastWrittenBytes;
     private long lastNanos;
 
@@ -19,6 +23,22 @@ final class BallastReleaseLimiter {
 
     /** Returns the size that the ballast should have now, and charges the release. */
     long chooseBallastBytes(DiskBudget budget, long nowNanos) {
+        refillBucket(budget, nowNanos);
+        long targetBytes = budget.getTargetBallastBytes(allowedBytes);
+        allowedBytes -= Math.clamp(budget.ballastBytes() - targetBytes, 0, allowedBytes);
+        return targetBytes;
+    }
+
+    /** Returns how much of {@code requestedBytes} a write that has found the disk full may release now, and charges it. */
+    long grantRelease(DiskBudget budget, long requestedBytes, long nowNanos) {
+        refillBucket(budget, nowNanos);
+        long grantedBytes = Math.min(requestedBytes, allowedBytes + overdraftBytes);
+        overdraftBytes -= Math.max(0, grantedBytes - allowedBytes);
+        allowedBytes = Math.max(0, allowedBytes - grantedBytes);
+        return grantedBytes;
+    }
+
+    private void refillBucket(DiskBudget budget, long nowNanos) {
         long stepBytes = budget.getStepBytes();
         long writtenBytes = budget.footprint().writtenBytes();
         long refillBytes = Math.max(0, writtenBytes - lastWrittenBytes)
@@ -26,8 +46,8 @@ final class BallastReleaseLimiter {
         lastWrittenBytes = writtenBytes;
         lastNanos = nowNanos;
         allowedBytes = Math.min(stepBytes, allowedBytes + refillBytes);
-        long targetBytes = budget.getTargetBallastBytes(allowedBytes);
-        allowedBytes -= Math.clamp(budget.ballastBytes() - targetBytes, 0, allowedBytes);
-        return targetBytes;
+        if (budget.freeBytes() >= stepBytes) {
+            overdraftBytes = OVERDRAFT_BYTES;
+        }
     }
 }

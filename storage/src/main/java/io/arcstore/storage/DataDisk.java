@@ -43,6 +43,7 @@ final class DataDisk implements AutoCloseable {
     // Guarded by this.
     private final BallastReleaseLimiter releaseLimiter = new BallastReleaseLimiter(System.nanoTime());
     private @Nullable Supplier<StoreFootprint> storePoller;
+    private StoreFootprint lastFootprint = StoreFootprint.EMPTY;
     private long resumeNanos = System.nanoTime();
 
     interface Operation<T extends @Nullable Object, E extends Exception> {
@@ -105,8 +106,8 @@ final class DataDisk implements AutoCloseable {
     }
 
     /**
-     * Runs {@code operation}, and repeats it while it fails for lack of space: at once with a step of the ballast, or else
-     * after a delay. After {@link #close} the failure is thrown.
+     * Runs {@code operation}, and repeats it while it fails for lack of space: at once with a step of the ballast, if the
+     * limiter allows one, or else after a delay. After {@link #close} the failure is thrown.
      */
     <T extends @Nullable Object, E extends Exception> T retryWhileFull(Operation<T, E> operation) throws E {
         boolean hasWaited = false;
@@ -118,7 +119,7 @@ final class DataDisk implements AutoCloseable {
                     throw failure;
                 }
             }
-            if (!releaseBallast(RELEASE_STEP_BYTES, START_BALLAST_BYTES)) {
+            if (!releaseForBlockedWrite()) {
                 if (!hasWaited) {
                     LOGGER.error("The disk of {} has no free byte. Writes and deletes wait for space.", directory);
                     hasWaited = true;
@@ -158,7 +159,8 @@ final class DataDisk implements AutoCloseable {
             return RETRY_DELAY;
         }
         try {
-            DiskBudget budget = measureBudget(storePoller.get());
+            lastFootprint = storePoller.get();
+            DiskBudget budget = measureBudget(lastFootprint);
             if (budget.lacksSpace(space.isFull())) {
                 resumeNanos = System.nanoTime() + RESUME_DELAY.toNanos();
             }
@@ -183,6 +185,18 @@ final class DataDisk implements AutoCloseable {
             LOGGER.info("The disk of {} has {} MiB to spare. Writes resume.", directory, measured.spareBytes() >> 20);
         }
         space = measured;
+    }
+
+    /** Returns whether a whole step was released. Another program can win every step, so each is charged to the limiter. */
+    private synchronized boolean releaseForBlockedWrite() {
+        try {
+            long byteCount =
+                    releaseLimiter.grantRelease(measureBudget(lastFootprint), RELEASE_STEP_BYTES, System.nanoTime());
+            return releaseBallast(byteCount, START_BALLAST_BYTES) && byteCount == RELEASE_STEP_BYTES;
+        } catch (IOException failure) {
+            logFailure(failure);
+            return false;
+        }
     }
 
     /** Releases up to {@code byteCount} of the ballast beyond {@code retainedBytes}, and returns whether there was any. */

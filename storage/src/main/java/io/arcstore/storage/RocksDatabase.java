@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
@@ -38,6 +40,8 @@ import org.rocksdb.WriteOptions;
  * or the {@linkplain #getAccessLock access lock} while it uses a native handle, and must not keep one afterwards.
  */
 final class RocksDatabase implements AutoCloseable {
+    private static final long FAILED_FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final Path directory;
     private final DataDisk disk;
     private final FileCopies copies;
@@ -52,6 +56,7 @@ final class RocksDatabase implements AutoCloseable {
     /** Keeps an update of the copies from using an older list of files than the previous one. */
     private final Object copyUpdateMonitor = new Object();
 
+    private volatile boolean hasFlushFailed;
     private volatile @Nullable Handles handles;
 
     private record Handles(RocksDB rocks, ColumnFamilyHandle documents, ColumnFamilyHandle metadata) {}
@@ -183,6 +188,7 @@ final class RocksDatabase implements AutoCloseable {
     void flushMemtables(boolean isBlocking) throws RocksDBException {
         getAccessLock().lock();
         try (FlushOptions flushOptions = new FlushOptions()) {
+            awaitFailedFlushes();
             flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true);
             rocks().flush(flushOptions, List.of(documents(), metadata()));
             // RocksDB 11.8 can wait for each family with the memtable id of the other. If only one has changed since a
@@ -192,8 +198,24 @@ final class RocksDatabase implements AutoCloseable {
             if (isBlocking && rocks().getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0) {
                 rocks().flush(flushOptions, List.of(documents(), metadata()));
             }
+            if (isBlocking) {
+                hasFlushFailed = false;
+            }
+        } catch (RocksDBException exception) {
+            hasFlushFailed = true;
+            throw exception;
         } finally {
             getAccessLock().unlock();
+        }
+    }
+
+    /**
+     * After a failed write of its manifest, RocksDB fails each flush request after a second, and recovers only when none is left.
+     * So repeated requests must not queue.
+     */
+    private void awaitFailedFlushes() throws RocksDBException {
+        while (hasFlushFailed && rocks().getLongProperty("rocksdb.num-running-flushes") > 0) {
+            LockSupport.parkNanos(FAILED_FLUSH_POLL_NANOS);
         }
     }
 

@@ -25,6 +25,20 @@ class BallastReleaseLimiterTest {
     }
 
     @Test
+    void blockedWriteThatLosesEveryReleaseGetsOneStepAndTheOverdraftAndThenATenthOfAStepPerSecond() {
+        BallastReleaseLimiter limiter = new BallastReleaseLimiter(0);
+        DiskBudget budget = new DiskBudget(DISK_BYTES, 0, TEMPORARY_BYTES, StoreFootprint.EMPTY);
+        long releasedBytes = 0;
+        for (int attempt = 0; attempt < 1000; attempt++) {
+            releasedBytes += limiter.grantRelease(budget, 1 << 20, 0);
+        }
+
+        assertThat(releasedBytes).isEqualTo(STEP_BYTES + BallastReleaseLimiter.OVERDRAFT_BYTES);
+        assertThat(limiter.grantRelease(budget, STEP_BYTES, TimeUnit.SECONDS.toNanos(1)))
+                .isEqualTo(STEP_BYTES / 10);
+    }
+
+    @Test
     void flushCountsAsWrittenByTheStore(@TempDir Path directory) {
         try (ModelledStore store = new ModelledStore(directory)) {
             store.writeChanges(List.of(store.createPut(0, ModelledStore.encodeChild(0, 0), 500_000)));

@@ -3,6 +3,7 @@ package io.arcstore.cli.disk;
 import io.arcstore.cli.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +52,25 @@ class FullDiskIT {
 
             disk.deleteFiller();
             roots.addRoots(50);
+            roots.verifyRoots();
+        }
+    }
+
+    @Test
+    void deletesFreeSpaceOnADiskThatAnotherProgramHasFilledDuringCompactions() throws IOException {
+        try (SmallFileSystem disk = SmallFileSystem.mount(directory, DISK_MEBIBYTES);
+                TestCluster cluster = TestCluster.start(disk.path(), 1);
+                IncompressibleRoots roots = new IncompressibleRoots(cluster)) {
+            roots.addRoots(250);
+            CompletableFuture<Void> writes = CompletableFuture.runAsync(roots::addUntilDiskFull);
+            do {
+                disk.fillCompletely();
+            } while (!writes.isDone());
+            writes.join();
+
+            roots.deleteOldestRoots(roots.getRootCount() - 20);
+
+            roots.addRoots(20);
             roots.verifyRoots();
         }
     }
