@@ -46,6 +46,11 @@ public final class TestCluster implements AutoCloseable {
 
     private static TestCluster startOnPorts(Path directory, PortRange ports, int nodeCount, String... options)
             throws IOException {
+        return startOnPorts(LAUNCHER, directory, ports, nodeCount, options);
+    }
+
+    private static TestCluster startOnPorts(
+            Path launcher, Path directory, PortRange ports, int nodeCount, String... options) throws IOException {
         TestCluster cluster = new TestCluster(directory, ports);
         List<String> arguments = new ArrayList<>(
                 List.of("cluster", "start", "--nodes=" + nodeCount, "--base-port=" + cluster.ports.getPort(0)));
@@ -53,12 +58,17 @@ public final class TestCluster implements AutoCloseable {
         if (arguments.stream().noneMatch(argument -> argument.startsWith("--memory"))) {
             arguments.add("--memory=768m");
         }
-        CommandResult result = cluster.run(arguments.toArray(String[]::new));
+        CommandResult result = CommandResult.run(cluster.createBuilder(launcher, arguments.toArray(String[]::new)));
         if (result.exitCode() != 0) {
             cluster.close();
         }
         result.requireSuccess();
         return cluster;
+    }
+
+    /** Creates a cluster whose nodes and gateway run the release of {@code launcher}. */
+    public static TestCluster startWithLauncher(Path launcher, Path directory, int nodeCount) throws IOException {
+        return startOnPorts(launcher, directory, PortRange.reserve(), nodeCount);
     }
 
     /** Fails unless {@code condition} becomes true within two minutes. */
@@ -77,6 +87,21 @@ public final class TestCluster implements AutoCloseable {
         builder.command().set(0, launcher.toString());
         builder.command().add("--directory=" + directory);
         return builder;
+    }
+
+    /** Restarts each node on {@code launcher}, by the documented rolling restart. */
+    public void restartNodes(Path launcher, String... nodeIds) throws IOException {
+        for (String nodeId : nodeIds) {
+            stopNode(nodeId, "TERM");
+            CommandResult.run(createBuilder(launcher, "cluster", "start-node", nodeId))
+                    .requireSuccess();
+        }
+    }
+
+    /** Sends {@code signal} once every arc keeps a majority without the node. */
+    public void stopNode(String nodeId, String signal) throws IOException {
+        run("node", "check-stop", nodeId, "--wait=120").requireSuccess();
+        signalNode(nodeId, signal);
     }
 
     public ArcstoreClient connect() throws IOException {

@@ -98,19 +98,19 @@ class RollingUpgradeIT {
             CompletableFuture<Integer> pageCount = CompletableFuture.supplyAsync(
                     () -> readPagesUntilStopped(gateway, nextGateway), Thread::startVirtualThread);
 
-            restartNodes(nextLauncher, "n1", "n2");
+            cluster.restartNodes(nextLauncher, "n1", "n2");
             assertThat(gateway.fetchJson("GET", "/v1/status", "").get("nodes").findValuesAsString("version"))
                     .containsExactly(NextRelease.VERSION, NextRelease.VERSION, Release.CURRENT.version());
             runNext("cluster", "finalize-upgrade")
                     .requireFailure(1, "node n3 runs release " + Release.CURRENT.version());
-            restartNodes(nextLauncher, "n3");
+            cluster.restartNodes(nextLauncher, "n3");
             assertNewFormatsAreRefused();
 
-            restartNodes(LAUNCHER, "n1", "n2", "n3");
+            cluster.restartNodes(LAUNCHER, "n1", "n2", "n3");
             assertThat(client.getStatus().isUpgradePending()).isFalse();
             runNext("token", "create", "new", "--role=read").requireFailure(1, FINALIZE_HINT);
 
-            restartNodes(nextLauncher, "n1", "n2", "n3");
+            cluster.restartNodes(nextLauncher, "n1", "n2", "n3");
             runNext("cluster", "finalize-upgrade").requireSuccess();
             client.deleteSubtree(SPLIT_ROOT);
             String newToken = runNext("token", "create", "new", "--role=read")
@@ -143,7 +143,7 @@ class RollingUpgradeIT {
     }
 
     private void assertPreviousReleaseIsRefused() throws IOException {
-        stopNode("n2");
+        cluster.stopNode("n2", "TERM");
         cluster.run("cluster", "start-node", "n2").requireFailure(1, "the cluster was finalized");
         runNext("cluster", "start-node", "n2").requireSuccess();
 
@@ -159,19 +159,6 @@ class RollingUpgradeIT {
                                 "--seeds=" + cluster.getNode("n1").address()))
                 .requireFailure(1, "cannot join", "the cluster was finalized");
         assertThat(client.getStatus().nodes()).hasSize(3);
-    }
-
-    private void restartNodes(Path launcher, String... nodeIds) throws IOException {
-        for (String nodeId : nodeIds) {
-            stopNode(nodeId);
-            CommandResult.run(cluster.createBuilder(launcher, "cluster", "start-node", nodeId))
-                    .requireSuccess();
-        }
-    }
-
-    private void stopNode(String nodeId) throws IOException {
-        cluster.run("node", "check-stop", nodeId, "--wait=120").requireSuccess();
-        cluster.signalNode(nodeId, "TERM");
     }
 
     private CommandResult runNext(String... arguments) {

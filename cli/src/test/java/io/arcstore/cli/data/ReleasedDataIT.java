@@ -11,32 +11,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** What the last release stored opens whole, and gives the answers that {@code scripts/create-release-fixture} recorded. */
+/** What each release stored opens whole, and gives the answers that {@code scripts/create-release-fixture} recorded. */
 class ReleasedDataIT {
-    private static final String FIXTURE = "src/test/resources/releases/0.1.0.tar.gz";
-
     @TempDir
     private Path directory;
 
-    @BeforeEach
-    void extractFixture() throws Exception {
-        assertThat(new ProcessBuilder("tar", "-xzf", FIXTURE, "-C", directory.toString())
-                        .start()
-                        .waitFor())
-                .isZero();
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {"stopped", "killed"})
-    void dataDirectoriesOpenWholeAndSurviveACrashAfterTheUpgrade(String clusterName) throws IOException {
+    @CsvSource({"0.1.0,stopped", "0.1.0,killed", "0.2.0,stopped", "0.2.0,killed"})
+    void dataDirectoriesOpenWholeAndSurviveACrashAfterTheUpgrade(String version, String clusterName) throws Exception {
+        extractFixture(version);
         try (TestCluster cluster = TestCluster.startExisting(directory.resolve(clusterName));
                 GatewayClient gateway = new GatewayClient(cluster.getFile())) {
             assertRecordedAnswers(cluster, gateway);
@@ -55,13 +45,23 @@ class ReleasedDataIT {
         }
     }
 
-    @Test
-    void backupRestoresWhole() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void backupRestoresWhole(String version) throws Exception {
+        extractFixture(version);
         try (TestCluster cluster = TestCluster.start(directory.resolve("restored"), 1)) {
             cluster.run("restore", directory.resolve("backup").toString()).requireSuccess();
 
             assertThat(cluster.run("export").requireSuccess()).isEqualTo(readText("export.jsonl"));
         }
+    }
+
+    private void extractFixture(String version) throws IOException, InterruptedException {
+        String archive = "src/test/resources/releases/" + version + ".tar.gz";
+        assertThat(new ProcessBuilder("tar", "-xzf", archive, "-C", directory.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private void assertRecordedAnswers(TestCluster cluster, GatewayClient gateway) throws IOException {

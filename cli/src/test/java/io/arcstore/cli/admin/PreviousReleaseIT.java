@@ -1,0 +1,156 @@
+package io.arcstore.cli.admin;
+
+import static io.arcstore.cli.TestCluster.LAUNCHER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.arcstore.cli.CommandResult;
+import io.arcstore.cli.PortRange;
+import io.arcstore.cli.TestCluster;
+import io.arcstore.cli.data.GatewayClient;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.NodeReport;
+import io.arcstore.model.Release;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs this build together with a real build of the previous release. {@code scripts/check-upgrade} starts it. */
+@EnabledIfSystemProperty(named = PreviousReleaseIT.LAUNCHER_PROPERTY, matches = ".+")
+class PreviousReleaseIT {
+    static final String LAUNCHER_PROPERTY = "arcstore.previousLauncher";
+
+    private static final int ROOT_COUNT = 2000;
+    private static final String[] ALL_NODES = {"n1", "n2", "n3", "n4"};
+
+    @TempDir
+    private static Path directory;
+
+    private final Path previousLauncher = Path.of(System.getProperty(LAUNCHER_PROPERTY));
+    private final List<GatewayTraffic> gatewayTraffics = new ArrayList<>();
+
+    @AutoClose
+    private TestCluster cluster;
+
+    @AutoClose
+    private PortRange ports;
+
+    private Process currentGateway;
+
+    /** Each gateway serves one whole root and one that is split later. */
+    @BeforeEach
+    void startPreviousReleaseAndTraffic() throws IOException {
+        cluster = TestCluster.startWithLauncher(previousLauncher, directory.resolve("cluster"), 3);
+        ports = PortRange.reserve();
+        currentGateway = cluster.createBuilder(LAUNCHER, "gateway", "run", "--port=" + ports.getPort(0))
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("current-gateway.log").toFile())
+                .start();
+        String token = runPrevious("token", "create", "application", "--role=write")
+                .requireSuccess()
+                .strip();
+        String currentUrl = "http://" + ports.getAddress(0);
+        try (GatewayClient gateway = new GatewayClient(currentUrl, token)) {
+            TestCluster.waitUntil(
+                    "the gateway of this build serves",
+                    () -> catchThrowable(() -> gateway.fetchJson("GET", "/ready", "")) == null);
+        }
+        for (String kind : List.of("shoppers", "sellers")) {
+            gatewayTraffics.add(new GatewayTraffic(cluster.getFile().gateway(), token, kind + "/previous"));
+            gatewayTraffics.add(new GatewayTraffic(currentUrl, token, kind + "/current"));
+        }
+    }
+
+    @AfterEach
+    void stopTraffic() {
+        gatewayTraffics.forEach(GatewayTraffic::close);
+        if (currentGateway != null) {
+            currentGateway.destroyForcibly();
+        }
+    }
+
+    @Test
+    void upgradeRollbackUpgradeAndFinalizationFailNoRequest() throws IOException {
+        try (CheckedTraffic traffic = new CheckedTraffic(cluster, ROOT_COUNT)) {
+            runPrevious("split", "sellers/previous/orders", "--stripes=3").requireSuccess();
+            upgradeWhileArcsSplitAndMove();
+            rollBack();
+            cluster.restartNodes(LAUNCHER, ALL_NODES);
+            finalizeUpgrade();
+
+            List<Integer> pageCounts =
+                    gatewayTraffics.stream().map(GatewayTraffic::stopAndVerify).toList();
+            traffic.stopAndVerify();
+            IO.println("Batches, each followed by a checked page: " + traffic.getWriteCount()
+                    + " by the Java client, and " + pageCounts + " by the previous and the current gateway in turn.");
+        }
+        cluster.run("cluster", "scrub").requireSuccess();
+        for (String nodeId : ALL_NODES) {
+            assertThat(cluster.readLog(nodeId)).doesNotContain("unknown tag", " ERROR ", "Damaged file");
+        }
+        try (Stream<Path> paths = Files.list(cluster.getDirectory().resolve("nodes"))) {
+            assertThat(paths)
+                    .allSatisfy(dataDirectory ->
+                            assertThat(dataDirectory).isDirectoryNotContaining("glob:**/quarantine-*"));
+        }
+    }
+
+    /** The new node runs the previous release, and gets its snapshots from both. */
+    private void upgradeWhileArcsSplitAndMove() throws IOException {
+        cluster.restartNodes(LAUNCHER, "n1", "n2");
+        cluster.run("split", "sellers/current/orders", "--stripes=3").requireSuccess();
+        runPrevious("cluster", "add").requireSuccess();
+        cluster.run("cluster", "wait").requireSuccess();
+        assertUpgradedNodes("n1", "n2");
+        cluster.run("cluster", "finalize-upgrade").requireFailure(1, "node n3 runs release");
+        cluster.restartNodes(LAUNCHER, "n3", "n4");
+        assertUpgradedNodes(ALL_NODES);
+    }
+
+    /** After the kill, the previous release replays a log that this build has written. */
+    private void rollBack() throws IOException {
+        cluster.stopNode("n1", "KILL");
+        runPrevious("cluster", "start-node", "n1").requireSuccess();
+        cluster.restartNodes(previousLauncher, "n2", "n3", "n4");
+        assertUpgradedNodes();
+        runPrevious("cluster", "scrub").requireSuccess();
+    }
+
+    private void finalizeUpgrade() throws IOException {
+        cluster.run("token", "create", "prometheus", "--role=metrics").requireFailure(1, "cluster finalize-upgrade");
+        cluster.run("cluster", "finalize-upgrade").requireSuccess();
+        cluster.run("token", "create", "prometheus", "--role=metrics").requireSuccess();
+        assertThat(runPrevious("token", "list").requireSuccess()).contains("application");
+
+        cluster.stopNode("n2", "TERM");
+        runPrevious("cluster", "start-node", "n2").requireFailure(1, "n2 exited");
+        cluster.run("cluster", "start-node", "n2").requireSuccess();
+        cluster.restartNodes(LAUNCHER, "n1");
+        assertUpgradedNodes(ALL_NODES);
+    }
+
+    private void assertUpgradedNodes(String... expectedIds) throws IOException {
+        try (ArcstoreClient client = cluster.connect()) {
+            TestCluster.waitUntil(
+                    "every node answers",
+                    () -> client.getStatus().nodes().stream().allMatch(NodeReport::isReachable));
+            assertThat(client.getStatus().nodes())
+                    .filteredOn(node -> Release.CURRENT.version().equals(node.getVersion()))
+                    .map(node -> node.member().id())
+                    .containsExactlyInAnyOrder(expectedIds);
+        }
+    }
+
+    private CommandResult runPrevious(String... arguments) {
+        return CommandResult.run(cluster.createBuilder(previousLauncher, arguments));
+    }
+}
