@@ -37,3 +37,19 @@ Already safe, and now tested: misspelt, repeated and null fields and query param
 
 Of 50 variants of one sample, such as other line ends, encodings and spellings, none was misread. Six that are not JSON Lines were refused with their line
 and cause: a Markdown fence, `NaN`, `Infinity`, one array, a trailing comma and a comment.
+
+## A second round
+
+Checks of 0.2.0 found that several guards were too narrow.
+
+| Case | Chosen | Rejected |
+|---|---|---|
+| `[]` and JSON that was encoded twice replaced a document | Every patch must be an object. The recognizer of JSON Patch is deleted. The merge itself still takes any value, because logs of 0.2.0 can hold one. | Recognizing more shapes: each round found another. |
+| `users/1%2Fbilling` reached another document | A path has one kind of separator. | Refusing `%2F` breaks generated clients. A program that encodes the whole coordinate still has to check its ids. |
+| Protocol 3 parsed coordinates in the client, without the guards | It is refused. | The node sees only positions, so it cannot repeat that check. |
+| Commands on a `cp -a` copy of a running local cluster reached the original | A command looks for a node process with one of its addresses and another data directory. It reads `/proc` only while one of its own nodes is not running. | A directory id is copied too. Asking the node for its path needs a new message, which 0.2.0 cannot answer. Probing the `lock` file could make a starting node fail. |
+| A comment in `root.token` was a token | `#` starts a comment, and any other line with a space refuses the file. | Requiring the generated form would refuse tokens that operators chose. |
+| The token of Prometheus could export | The role `metrics`. | |
+
+The new role exposed a trap: an enum constant that a client does not know made the whole topology undecodable for an admin client of 0.2.0, and so for its gateway. Such tokens are now omitted for it.
+The first test of the copy started it after the original had run on, and waited forever. That is correct: the copy is an old disk, and the watermark proves it.

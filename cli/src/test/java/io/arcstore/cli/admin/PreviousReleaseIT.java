@@ -93,10 +93,18 @@ class PreviousReleaseIT {
             IO.println("Batches, each followed by a checked page: " + traffic.getWriteCount()
                     + " by the Java client, and " + pageCounts + " by the previous and the current gateway in turn.");
         }
-        cluster.run("cluster", "scrub").requireSuccess();
         for (String nodeId : ALL_NODES) {
             assertThat(cluster.readLog(nodeId)).doesNotContain("unknown tag", " ERROR ", "Damaged file");
         }
+        assertPreviousReleaseIsRefusedWithoutDamage();
+    }
+
+    private void assertPreviousReleaseIsRefusedWithoutDamage() throws IOException {
+        cluster.stopNode("n2", "TERM");
+        runPrevious("cluster", "start-node", "n2").requireFailure(1, "n2 exited");
+        cluster.run("cluster", "start-node", "n2").requireSuccess();
+        cluster.run("cluster", "wait").requireSuccess();
+        cluster.run("cluster", "scrub").requireSuccess();
         try (Stream<Path> paths = Files.list(cluster.getDirectory().resolve("nodes"))) {
             assertThat(paths)
                     .allSatisfy(dataDirectory ->
@@ -130,11 +138,7 @@ class PreviousReleaseIT {
         cluster.run("cluster", "finalize-upgrade").requireSuccess();
         cluster.run("token", "create", "prometheus", "--role=metrics").requireSuccess();
         assertThat(runPrevious("token", "list").requireSuccess()).contains("application");
-
-        cluster.stopNode("n2", "TERM");
-        runPrevious("cluster", "start-node", "n2").requireFailure(1, "n2 exited");
-        cluster.run("cluster", "start-node", "n2").requireSuccess();
-        cluster.restartNodes(LAUNCHER, "n1");
+        cluster.restartNodes(LAUNCHER, "n1", "n2");
         assertUpgradedNodes(ALL_NODES);
     }
 
