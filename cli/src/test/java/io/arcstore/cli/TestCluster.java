@@ -1,25 +1,32 @@
 package io.arcstore.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.cli.cluster.Polling;
 import io.arcstore.cli.cluster.Processes;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.options.ClusterFile;
+import io.arcstore.storage.SharedMemoryFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A local cluster of real processes, driven through the launcher. Starting takes seconds, so share one per test class. */
 public final class TestCluster implements AutoCloseable {
     public static final Path LAUNCHER = Path.of(System.getProperty("arcstore.launcher"));
 
+    private static final Pattern UUID_PATTERN = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
     private final Path directory;
@@ -35,13 +42,30 @@ public final class TestCluster implements AutoCloseable {
         return startOnPorts(directory, PortRange.reserve(), nodeCount, options);
     }
 
-    /** Starts the stopped cluster in {@code directory}, on the ports that it was created with. */
+    /** Starts the stopped cluster in {@code directory}, on the ports that it was created with, as after a reboot. */
     public static TestCluster startExisting(Path directory) throws IOException {
         ClusterFile file = ClusterFile.load(directory);
-        return startOnPorts(
-                directory,
-                PortRange.reserveWhenFree(URI.create(file.gateway()).getPort()),
-                file.nodes().size());
+        PortRange ports = PortRange.reserveWhenFree(URI.create(file.gateway()).getPort());
+        for (String clusterId : findUuids(directory)) {
+            for (ClusterFile.Node node : file.nodes()) {
+                Files.deleteIfExists(getWatermarkFile(clusterId, node.id()));
+            }
+        }
+        return startOnPorts(directory, ports, file.nodes().size());
+    }
+
+    /** The id of a stopped cluster is among them. */
+    private static Set<String> findUuids(Path directory) throws IOException {
+        Set<String> uuids = new HashSet<>();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                UUID_PATTERN
+                        .matcher(Files.readString(file, ISO_8859_1))
+                        .results()
+                        .forEach(match -> uuids.add(match.group()));
+            }
+        }
+        return uuids;
     }
 
     private static TestCluster startOnPorts(Path directory, PortRange ports, int nodeCount, String... options)
@@ -69,6 +93,11 @@ public final class TestCluster implements AutoCloseable {
     /** Creates a cluster whose nodes and gateway run the release of {@code launcher}. */
     public static TestCluster startWithLauncher(Path launcher, Path directory, int nodeCount) throws IOException {
         return startOnPorts(launcher, directory, PortRange.reserve(), nodeCount);
+    }
+
+    /** Returns the file in /dev/shm that a reboot would delete. */
+    public static Path getWatermarkFile(String clusterId, String nodeId) {
+        return new SharedMemoryFile(Path.of("/dev/shm"), nodeId).getFile(clusterId);
     }
 
     /** Fails unless {@code condition} becomes true within two minutes. */

@@ -8,6 +8,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Release;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.RequestFrame;
 import java.io.IOException;
@@ -102,7 +103,7 @@ class NettyClientTest {
         var call = client.fetchTopologyAsync();
         try (ScriptedSocket node = new ScriptedSocket(listener.accept())) {
             var hello = node.answerHello(new HelloReply.Refused(ErrorCode.UNAUTHENTICATED, "unknown token"));
-            assertThat(hello.token()).isEqualTo("secret");
+            assertThat(((Hello.Client) hello).token()).isEqualTo("secret");
             assertThatThrownBy(call::join)
                     .cause()
                     .hasMessageContaining("unknown token")

@@ -110,6 +110,7 @@ public final class StatusReporter {
                 replica.writeCount(),
                 replica.isDamaged(),
                 replica.isUnrepairable(),
-                replica.isBlockedByLogLoss());
+                replica.isBlockedByLogLoss(),
+                replica.isBlockedByOldCopies());
     }
 }

@@ -67,6 +67,7 @@ final class FakeArc {
                 0,
                 false,
                 false,
+                false,
                 false);
     }
 

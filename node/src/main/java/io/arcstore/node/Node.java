@@ -38,6 +38,7 @@ import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.topology.ControllerGateway;
 import io.arcstore.node.topology.HistoryGuard;
+import io.arcstore.node.topology.RollbackDetector;
 import io.arcstore.node.topology.TopologyService;
 import io.arcstore.node.wal.Checkpointer;
 import io.arcstore.node.wal.SharedLog;
@@ -105,6 +106,7 @@ public final class Node implements NodeEndpoint {
     private final WriteService writes;
     private final CrossArcService crossArc;
     private final TopologyService topologyService;
+    private final RollbackDetector rollbackDetector;
     private final StatusCollector statusCollector;
     private final ControllerGateway controller;
     private final StatisticsCollector statisticsCollector;
@@ -125,7 +127,6 @@ public final class Node implements NodeEndpoint {
         Outbox outbox = new Outbox(ports, topology, counters, flushTask);
         // The loss of a peer is activity, so this timeout keeps the node active until that peer is demoted.
         activity = new ActivityTimer(scheduler, options.demotionNanos(), this::runPeriodicWork);
-        PeerMonitor peers = new PeerMonitor(nodeId, scheduler, outbox, activity, options.demotionNanos());
         PeerCalls calls = new PeerCalls(nodeId, ports, outbox, this::onPeerRequest);
         SharedLog log = new SharedLog(
                 ports.log(),
@@ -134,6 +135,9 @@ public final class Node implements NodeEndpoint {
                 scheduler::getNanos,
                 flushTask::request,
                 options.memory().getUnsyncedLogBytes());
+        PeerMonitor peers =
+                new PeerMonitor(nodeId, scheduler, outbox, activity, options.demotionNanos(), log::getLineage);
+        rollbackDetector = new RollbackDetector(outbox);
         context = new NodeContext(
                 nodeId, options, scheduler, ports.random(), counters, store, log, topology, outbox, peers, calls);
         replicas = new ReplicaRegistry(context, new Environment());
@@ -216,6 +220,12 @@ public final class Node implements NodeEndpoint {
                 getHistoryGuard().onReport(report);
                 responder.accept(new Response.Done());
             }
+            case Request.DeclareNodesLost _
+            when getHistoryGuard().isRivalAnswering() ->
+                responder.accept(Response.ErrorResponse.of(
+                        ErrorCode.INVALID_REQUEST,
+                        "node " + context.nodeId()
+                                + " refuses the override, because a node with a later history of the cluster answers"));
             case Request.DeclareNodesLost declare -> {
                 replicas.declareNodesLost(declare.nodeIds(), declare.acceptsLogLoss());
                 if (!declare.acceptsLogLoss() || !declare.nodeIds().isEmpty()) {
@@ -248,6 +258,7 @@ public final class Node implements NodeEndpoint {
     public void onPeerFrame(String peerId, PeerFrame frame) {
         if (!isRunning
                 || !frame.clusterId().equals(context.topology().get().getClusterId())
+                || !rollbackDetector.admitFrame(peerId, frame)
                 || !topologyService.admitFrame(peerId, frame)) {
             return;
         }
@@ -301,6 +312,10 @@ public final class Node implements NodeEndpoint {
 
     public HistoryGuard getHistoryGuard() {
         return topologyService.getHistoryGuard();
+    }
+
+    public RollbackDetector getRollbackDetector() {
+        return rollbackDetector;
     }
 
     /** Returns the replicas, for inspection by the simulator. */
@@ -368,6 +383,7 @@ public final class Node implements NodeEndpoint {
             case TopologyUpdate update -> topologyService.onUpdate(update.delta());
             case StatusQuery query -> controller.getStatusRelay().onQuery(peerId, query);
             case StatusBatch batch -> controller.getStatusRelay().onBatch(batch);
+            case PeerMessage.RollbackDetected _ -> {} // It concerns an earlier process.
             case Call call -> context.calls().onCall(peerId, call);
             case CallReply reply -> context.calls().onReply(reply);
         }
@@ -375,6 +391,7 @@ public final class Node implements NodeEndpoint {
 
     private void startRunning() {
         context.log().attachRestartMemory(context.topology().get().getClusterId());
+        context.log().recordEpoch(context.topology().get().getEpoch());
         isRunning = true;
         controller.start();
         activity.start();

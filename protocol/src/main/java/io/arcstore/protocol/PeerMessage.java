@@ -3,6 +3,7 @@ package io.arcstore.protocol;
 import io.arcstore.model.Position;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.raft.RaftMessage;
 import java.util.List;
@@ -17,6 +18,7 @@ public sealed interface PeerMessage {
      * @param isReceiving whether the sender has recently heard from the receiver
      * @param leadershipDigest a hash of the arcs and terms in which the sender leads the receiver
      * @param delays null from a node of protocol 4
+     * @param lineage null from release 0.2.0
      */
     @Tag(5047)
     record Heartbeat(
@@ -24,7 +26,8 @@ public sealed interface PeerMessage {
             boolean isReceiving,
             NodeHealth health,
             long leadershipDigest,
-            @OptionalField(1) @Nullable DelayReport delays)
+            @OptionalField(1) @Nullable DelayReport delays,
+            @OptionalField(7) @Nullable LogLineage lineage)
             implements PeerMessage {}
 
     /** Sent when the digest of a heartbeat does not match; answered with {@link LedArcs}. */
@@ -102,6 +105,11 @@ public sealed interface PeerMessage {
     /** Some of the answers to a {@link StatusQuery}. */
     @Tag(51937)
     record StatusBatch(long pollId, List<EncodedStatus> statuses) implements PeerMessage {}
+
+    /** The process {@code incarnation} resumed a log of which the sender has seen a later state. */
+    @Tag(1401)
+    @Since(5)
+    record RollbackDetected(long incarnation) implements PeerMessage {}
 
     /** A request that one node makes of another. */
     @Tag(61025)

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDamaged whether some of its documents are unreadable
  * @param isUnrepairable whether no other owner has an intact copy of some of those
  * @param isBlockedByLogLoss whether the arc has no leader because a majority of its owners has lost log entries
+ * @param isBlockedByOldCopies whether the arc has no leader because each owner has an old copy of its disk, or an empty one
  */
 public record ReplicaStatus(
         Arc arc,
@@ -33,4 +34,5 @@ public record ReplicaStatus(
         long writeCount,
         @OptionalField(11) boolean isDamaged,
         @OptionalField(12) boolean isUnrepairable,
-        @OptionalField(13) boolean isBlockedByLogLoss) {}
+        @OptionalField(13) boolean isBlockedByLogLoss,
+        @OptionalField(17) boolean isBlockedByOldCopies) {}

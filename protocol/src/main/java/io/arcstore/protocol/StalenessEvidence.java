@@ -1,5 +1,6 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.format.OptionalField;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,8 +10,15 @@ import java.util.List;
  * @param clientEpoch the highest epoch of this history that a client has reported, or 0
  * @param silentSeeds configured seeds that were never members, and have not answered
  * @param rivalEpoch 0, or the epoch of a history that supersedes that of the node, which then serves no document
+ * @param watermarkEpoch 0, or an epoch that an earlier process of the node has seen and that its disk lacks
+ * @param isRivalAnswering whether a node of the history of {@code rivalEpoch} is running and reachable
  */
-public record StalenessEvidence(long clientEpoch, List<String> silentSeeds, long rivalEpoch) {
+public record StalenessEvidence(
+        long clientEpoch,
+        List<String> silentSeeds,
+        long rivalEpoch,
+        @OptionalField(1) long watermarkEpoch,
+        @OptionalField(2) boolean isRivalAnswering) {
     /** Describes the evidence against disks that have reached {@code storedEpoch}. */
     public List<String> describeAgainst(long storedEpoch) {
         List<String> reasons = new ArrayList<>();
@@ -19,6 +27,9 @@ public record StalenessEvidence(long clientEpoch, List<String> silentSeeds, long
         }
         if (clientEpoch > storedEpoch) {
             reasons.add("a client has seen epoch " + clientEpoch);
+        }
+        if (watermarkEpoch > storedEpoch) {
+            reasons.add("a node had reached epoch " + watermarkEpoch + " before it started on its present disk");
         }
         silentSeeds.forEach(seed -> reasons.add("seed " + seed + " is silent and was never a member"));
         return reasons;

@@ -38,6 +38,7 @@ final class Election {
     private long deadlineNanos;
     private int failedRoundCount;
     private boolean isBlockedByLogLoss;
+    private boolean isBlockedByOldCopies;
 
     private static final class Round {
         final VoteRequest request;
@@ -92,7 +93,12 @@ final class Election {
         return isBlockedByLogLoss;
     }
 
+    boolean isBlockedByOldCopies() {
+        return isBlockedByOldCopies;
+    }
+
     void onLeaderFound() {
+        isBlockedByOldCopies = false;
         isBlockedByLogLoss = false;
         round = null;
         isScheduled = false;
@@ -175,7 +181,8 @@ final class Election {
                 replica.self.incarnationId(),
                 isGranted,
                 replica.log.getLostEnd().isAfter(getLogEnd(request)),
-                replica.log.getMembership() == null && replica.log.getLostEnd().equals(LogPosition.NONE));
+                replica.log.getMembership() == null && replica.log.getLostEnd().equals(LogPosition.NONE),
+                replica.log.isOldCopy());
     }
 
     private static LogPosition getLogEnd(VoteRequest request) {
@@ -198,7 +205,10 @@ final class Election {
         isBlockedByLogLoss = outcome == Outcome.ALL_NODES
                 && counted.voteTracker.mayHaveLostCommit(membership)
                 && !host.isLogLossAccepted();
-        if (isBlockedByLogLoss) {
+        isBlockedByOldCopies = outcome == Outcome.ALL_NODES
+                && counted.voteTracker.hasOnlyOldCopies(membership)
+                && !host.isRollbackAccepted();
+        if (isBlockedByLogLoss || isBlockedByOldCopies) {
             return;
         }
         if (counted.request.isPreVote()) {

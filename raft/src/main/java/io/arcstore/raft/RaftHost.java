@@ -45,4 +45,7 @@ public interface RaftHost {
 
     /** Returns whether an operator has allowed a recovery that may drop the entries up to {@link RaftLog#getLostEnd}. */
     boolean isLogLossAccepted();
+
+    /** Returns whether an operator has allowed a recovery from logs that are all {@linkplain RaftLog#isOldCopy old copies}. */
+    boolean isRollbackAccepted();
 }

@@ -34,6 +34,7 @@ public final class RaftLog {
     private long currentTerm;
 
     private LogPosition lostEnd = LogPosition.NONE;
+    private boolean isOldCopy;
     private @Nullable UnloadedEntries unloaded;
 
     public long getBaseIndex() {
@@ -61,11 +62,21 @@ public final class RaftLog {
         lostEnd = position;
     }
 
+    /** Returns whether this log comes from a disk that is proven to be an old copy, and has not been admitted since. */
+    public boolean isOldCopy() {
+        return isOldCopy;
+    }
+
+    public void setOldCopy(boolean isOld) {
+        isOldCopy = isOld;
+    }
+
     /** Returns an empty log with the current term, for which all entries of this one are lost. */
     public RaftLog createEmptySuccessor() {
         RaftLog successor = new RaftLog();
         successor.observeTerm(getCurrentTerm());
         successor.lostEnd = LogPosition.max(lostEnd, getEnd());
+        successor.isOldCopy = isOldCopy;
         return successor;
     }
 

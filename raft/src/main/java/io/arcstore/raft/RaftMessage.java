@@ -48,6 +48,7 @@ public sealed interface RaftMessage {
      *
      * @param hasLostEntries whether the voter may have acknowledged, and lost, entries that the candidate lacks
      * @param isEmpty whether the voter knows of no log of its own, as on a disk that was emptied
+     * @param isOldCopy see {@link RaftLog#isOldCopy}
      */
     @Tag(45311)
     record VoteReply(
@@ -56,7 +57,8 @@ public sealed interface RaftMessage {
             long incarnationId,
             boolean isGranted,
             @OptionalField(1) boolean hasLostEntries,
-            @OptionalField(2) boolean isEmpty)
+            @OptionalField(2) boolean isEmpty,
+            @OptionalField(3) boolean isOldCopy)
             implements RaftMessage {}
 
     /** Asks an up-to-date follower to start an election at once, to transfer the leadership. */

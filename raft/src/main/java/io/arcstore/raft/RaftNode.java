@@ -107,6 +107,11 @@ public final class RaftNode {
         return election.isBlockedByLogLoss();
     }
 
+    /** Returns whether an election has failed because every log is an {@linkplain RaftLog#isOldCopy old copy}, or empty. */
+    public boolean isBlockedByOldCopies() {
+        return election.isBlockedByOldCopies();
+    }
+
     /**
      * Starts the first term of a group that a split has created. The entry of the split names the leader, so all
      * replicas agree on it without an election.

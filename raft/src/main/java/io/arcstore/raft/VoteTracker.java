@@ -31,9 +31,13 @@ final class VoteTracker {
     private final Map<String, Long> incarnationIds = new LinkedHashMap<>();
     private final Set<String> nodesWithLostEntries = new LinkedHashSet<>();
     private final Set<String> nodesWithWholeLog = new LinkedHashSet<>();
+    private final Set<String> nodesWithOldCopy = new LinkedHashSet<>();
 
     void addVote(String nodeId, RaftMessage.VoteReply vote) {
         incarnationIds.put(nodeId, vote.incarnationId());
+        if (vote.isOldCopy()) {
+            nodesWithOldCopy.add(nodeId);
+        }
         if (vote.hasLostEntries()) {
             nodesWithLostEntries.add(nodeId);
         } else if (!vote.isEmpty()) {
@@ -52,6 +56,13 @@ final class VoteTracker {
                 ? Math.min(membership.voters().size(), membership.outgoing().size())
                 : membership.voters().size();
         return !Collections.disjoint(nodesWithLostEntries, unverifiedNodes) && unverifiedNodes.size() > setSize / 2;
+    }
+
+    /** Returns whether a member has an old copy, and no other has a whole log that may be the current one. */
+    boolean hasOnlyOldCopies(Membership membership) {
+        List<String> nodeIds = membership.getNodeIds();
+        return !Collections.disjoint(nodesWithOldCopy, nodeIds)
+                && nodeIds.stream().filter(nodesWithWholeLog::contains).allMatch(nodesWithOldCopy::contains);
     }
 
     int getVoteCount() {

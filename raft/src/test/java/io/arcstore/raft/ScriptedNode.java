@@ -99,6 +99,11 @@ final class ScriptedNode implements RaftHost {
     public void onTermChanged() {}
 
     @Override
+    public boolean isRollbackAccepted() {
+        return false;
+    }
+
+    @Override
     public boolean isLogLossAccepted() {
         return false;
     }

@@ -11,7 +11,9 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.net.NodeLoop;
+import io.arcstore.server.net.NodeNetwork;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,18 +24,23 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes the calls of the {@link HistoryGuard} that go to addresses instead of members: to seeds, and to the controller of a rival history. */
+/** Makes the calls of the {@link HistoryGuard} that go to addresses instead of members: to seeds, to removed members, and to the controller of a rival history. */
 final class HistoryProber implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryProber.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final long MIN_RETRY_MILLIS = 200;
     private static final long MAX_RETRY_MILLIS = 10_000;
+    private static final int MAX_ANNOUNCEMENTS_PER_ROUND = 64;
 
     private final NodeConfiguration configuration;
     private final NodeLoop loop;
+    private final NodeNetwork network;
+    private final Set<String> fetchingAddresses = new HashSet<>();
+    private int announcementCount;
     private volatile boolean isClosed;
 
-    HistoryProber(NodeConfiguration configuration, NodeLoop loop) {
+    HistoryProber(NodeConfiguration configuration, NodeLoop loop, NodeNetwork network) {
+        this.network = network;
         this.configuration = configuration;
         this.loop = loop;
     }
@@ -42,7 +49,12 @@ final class HistoryProber implements AutoCloseable {
     void start(Node node) {
         node.getHistoryGuard().setRivalListener(rival -> confirmRival(node, rival));
         Topology stored = node.getTopology();
-        watchRemovedSeeds(node);
+        node.getRollbackDetector()
+                .setRollbackListener(peerId -> loop.reportFailure(new SupersededHistoryException(
+                        Objects.requireNonNull(network.findPeerAddress(peerId)),
+                        "has seen a later state of this node's disk and /dev/shm")));
+        network.setAnnouncementListener(address -> fetchAnnouncedTopology(node, address));
+        announceToRemovedMembers(node);
         if (stored == null) {
             return;
         }
@@ -66,11 +78,34 @@ final class HistoryProber implements AutoCloseable {
         isClosed = true;
     }
 
-    /** No other traffic reaches a removed node, which may run a fork on an old disk. Only configured addresses are contacted. */
-    private void watchRemovedSeeds(Node node) {
-        loop.schedule(TimeUnit.MILLISECONDS.toNanos(MAX_RETRY_MILLIS), () -> watchRemovedSeeds(node));
-        if (node.getTopology() != null) {
-            node.getHistoryGuard().contactRemovedMembers(configuration.seeds());
+    /** No other traffic reaches a removed node, which may run a fork on an old disk. */
+    private void announceToRemovedMembers(Node node) {
+        loop.schedule(TimeUnit.MILLISECONDS.toNanos(MAX_RETRY_MILLIS), () -> announceToRemovedMembers(node));
+        Topology topology = node.getTopology();
+        if (topology == null
+                || !topology.getPlacement(Arc.CONTROLLER_ID)
+                        .arc()
+                        .owners()
+                        .contains(configuration.member().id())) {
+            return;
+        }
+        Set<String> unusedAddresses = new LinkedHashSet<>(topology.getCluster().removedAddresses());
+        topology.getCluster().members().forEach(member -> unusedAddresses.remove(member.address()));
+        List<String> addresses = List.copyOf(unusedAddresses);
+        for (int count = 0; count < Math.min(addresses.size(), MAX_ANNOUNCEMENTS_PER_ROUND); count++) {
+            network.sendAnnouncement(addresses.get(Math.floorMod(announcementCount++, addresses.size())));
+        }
+    }
+
+    /** One attempt suffices, because the announcement is repeated. */
+    private void fetchAnnouncedTopology(Node node, String address) {
+        if (fetchingAddresses.add(address)) {
+            callUntil(List.of(address), new Request.GetTopology(0), _ -> true, (_, response) -> {
+                fetchingAddresses.remove(address);
+                if (response instanceof Response.TopologyResult result) {
+                    node.adoptTopology(result.delta());
+                }
+            });
         }
     }
 
@@ -92,7 +127,8 @@ final class HistoryProber implements AutoCloseable {
                     if (rival.getHistory()
                             .supersedes(
                                     Objects.requireNonNull(node.getTopology()).getHistory())) {
-                        loop.reportFailure(new SupersededHistoryException(address, rival.getEpoch()));
+                        loop.reportFailure(new SupersededHistoryException(
+                                address, "confirms another history of this cluster, at epoch " + rival.getEpoch()));
                     }
                 });
     }

@@ -59,7 +59,7 @@ public final class NodeRunner {
                     "Superseded history: {}. This node ran on a fork that began on old disks. Its stores, with the writes that only the fork acknowledged, were moved to {}, and it rejoins empty.",
                     superseded.getMessage(),
                     directory.quarantine());
-            configuration = configuration.withSeeds(List.of(superseded.getControllerAddress()));
+            configuration = configuration.withSeeds(List.of(superseded.getValidAddress()));
             runServer(directory);
         }
     }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +50,7 @@ final class NodeServer implements AutoCloseable {
         restartMemory =
                 new SharedMemoryFile(Path.of("/dev/shm"), configuration.member().id());
         joiner = new ClusterJoiner(configuration, loop, network::getAnnouncedAddresses);
-        historyProber = new HistoryProber(configuration, loop);
+        historyProber = new HistoryProber(configuration, loop, network);
     }
 
     /** Recovers from {@code directory} and starts listening. A failure of the node is a {@link CompletionException}. */
@@ -80,7 +81,15 @@ final class NodeServer implements AutoCloseable {
 
     /** Returns after {@link #requestStop}, or throws the failure of the node as a {@link CompletionException}. */
     void awaitTermination() {
-        termination.join();
+        try {
+            termination.join();
+        } catch (CompletionException failure) {
+            if (failure.getCause() instanceof SupersededHistoryException) {
+                // Its epoch belongs to the fork.
+                restartMemory.invalidateWatermark();
+            }
+            throw failure;
+        }
     }
 
     @Override

@@ -1,15 +1,15 @@
 package io.arcstore.server;
 
-/** Ends a node whose data belongs to a fork of the cluster, after the controller of the valid history has confirmed that. */
+/** Ends a node whose data belongs to a fork of the cluster, after a node of the valid history has proven that. */
 final class SupersededHistoryException extends RuntimeException {
-    private final String controllerAddress;
+    private final String validAddress;
 
-    SupersededHistoryException(String controllerAddress, long epoch) {
-        super("the controller at " + controllerAddress + " has another history of this cluster, at epoch " + epoch);
-        this.controllerAddress = controllerAddress;
+    SupersededHistoryException(String validAddress, String proof) {
+        super("the node at " + validAddress + " " + proof);
+        this.validAddress = validAddress;
     }
 
-    String getControllerAddress() {
-        return controllerAddress;
+    String getValidAddress() {
+        return validAddress;
     }
 }

@@ -100,12 +100,19 @@ abstract sealed class SegmentReader implements AutoCloseable permits SegmentRead
     }
 
     private static @Nullable ByteBuffer readBlockIfPossible(Path file, FileChannel channel, int blockIndex)
-            throws ClosedChannelException {
+            throws IOException {
         try {
             return readBytes(channel, getOffset(blockIndex), BLOCK_BYTES);
         } catch (ClosedChannelException exception) {
             throw exception;
         } catch (IOException exception) {
+            // One bad sector fails all pages of its folio in the page cache.
+            try (PageFile pages = new PageFile(file)) {
+                byte[] page = pages.readPage(blockIndex);
+                if (page != null) {
+                    return ByteBuffer.wrap(page);
+                }
+            }
             LOGGER.warn("Bad sector: {}", describeReadError(file, getOffset(blockIndex), exception));
             return null;
         }

@@ -33,7 +33,12 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     private static final int NONCE_OFFSET = 8;
     private static final int SEQUENCE_OFFSET = 16;
     private static final int DURABLE_SEQUENCE_OFFSET = 24;
-    private static final int FILE_BYTES = 32;
+
+    /** Release 0.2.0 reads and writes only the bytes before this offset. */
+    private static final int LINEAGE_OFFSET = 32;
+
+    private static final int EPOCH_OFFSET = 40;
+    private static final int FILE_BYTES = 48;
     private static final int USER_ID = (int) new UnixSystem().getUid();
 
     private final Path directory;
@@ -71,11 +76,14 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     }
 
     @Override
-    public void writeWatermark(long nonce, long sequence, long durableSequence) {
+    public void writeWatermark(Watermark watermark) {
         // A kill between these stores must not leave the nonce with a sequence of 0.
-        content.putLong(SEQUENCE_OFFSET, sequence).putLong(DURABLE_SEQUENCE_OFFSET, durableSequence);
+        content.putLong(SEQUENCE_OFFSET, watermark.sequence())
+                .putLong(DURABLE_SEQUENCE_OFFSET, watermark.durableSequence())
+                .putLong(LINEAGE_OFFSET, watermark.lineageId())
+                .putLong(EPOCH_OFFSET, watermark.epoch());
         VarHandle.storeStoreFence();
-        content.putLong(NONCE_OFFSET, nonce);
+        content.putLong(NONCE_OFFSET, watermark.nonce());
     }
 
     /** Makes the next process distrust its disk. Any thread may call it. */
@@ -95,7 +103,7 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
         try (FileChannel previous = FileChannel.open(file, READ, WRITE)) {
             ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES);
             boolean isValid = previous.tryLock() != null
-                    && previous.read(bytes) == FILE_BYTES
+                    && previous.read(bytes) >= LINEAGE_OFFSET
                     && bytes.getLong(0) == FORMAT_VERSION;
             // A process that has opened this file at the same moment must not get the watermark too.
             previous.write(ByteBuffer.allocate(Long.BYTES), 0);
@@ -104,7 +112,9 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
                     ? new Watermark(
                             bytes.getLong(NONCE_OFFSET),
                             bytes.getLong(SEQUENCE_OFFSET),
-                            bytes.getLong(DURABLE_SEQUENCE_OFFSET))
+                            bytes.getLong(DURABLE_SEQUENCE_OFFSET),
+                            bytes.getLong(LINEAGE_OFFSET),
+                            bytes.getLong(EPOCH_OFFSET))
                     : null;
         }
     }

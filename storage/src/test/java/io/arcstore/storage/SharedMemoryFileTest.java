@@ -6,6 +6,7 @@ import io.arcstore.storage.api.RestartMemory.Watermark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 
 class SharedMemoryFileTest {
+    private static final Watermark WATERMARK = new Watermark(7, 42, 41, 5, 3);
+
     @TempDir(factory = TmpfsDirectoryFactory.class)
     Path directory;
 
@@ -28,13 +31,13 @@ class SharedMemoryFileTest {
     void onlyTheNextProcessOfTheSameNodeAndClusterGetsTheWatermark() throws IOException {
         try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
             assertThat(file.takeWatermark("cluster")).isNull();
-            file.writeWatermark(7, 42, 41);
+            file.writeWatermark(WATERMARK);
         }
 
         assertThat(takeWatermark("other", "n1")).isNull();
         assertThat(takeWatermark("cluster", "n2")).isNull();
-        assertThat(takeWatermark("cluster", "n1")).isEqualTo(new Watermark(7, 42, 41));
-        assertThat(takeWatermark("cluster", "n1")).isNotEqualTo(new Watermark(7, 42, 41));
+        assertThat(takeWatermark("cluster", "n1")).isEqualTo(WATERMARK);
+        assertThat(takeWatermark("cluster", "n1")).isNotEqualTo(WATERMARK);
     }
 
     @Test
@@ -42,10 +45,20 @@ class SharedMemoryFileTest {
         try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
             file.takeWatermark("cluster");
             file.invalidateWatermark();
-            file.writeWatermark(7, 42, 41);
+            file.writeWatermark(WATERMARK);
         }
 
         assertThat(takeWatermark("cluster", "n1")).isNull();
+    }
+
+    @Test
+    void shorterFileOfThePreviousReleaseHasNoLineageAndNoEpoch() throws IOException {
+        try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
+            file.takeWatermark("cluster");
+            file.writeWatermark(WATERMARK);
+            Files.write(file.getFile("cluster"), Arrays.copyOf(Files.readAllBytes(file.getFile("cluster")), 32));
+        }
+        assertThat(takeWatermark("cluster", "n1")).isEqualTo(new Watermark(7, 42, 41, 0, 0));
     }
 
     private Watermark takeWatermark(String clusterId, String nodeId) throws IOException {

@@ -8,12 +8,14 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
 import io.arcstore.server.gateway.json.StatusSummary;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,6 +50,7 @@ public final class RecoverCommand extends AdminCommand {
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
         ClusterStatus status = client.getStatus();
+        requireNoLaterHistory(client, status);
         List<String> lostNodeIds =
                 lostNodes.stream().filter(node -> !node.contains(":")).toList();
         lostNodeIds.forEach(status.topology()::getMember);
@@ -74,7 +77,7 @@ public final class RecoverCommand extends AdminCommand {
                 .map(nodeId -> client.callNodeAsync(
                         nodeId, new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss), CALL_TIMEOUT))
                 .toList()
-                .forEach(CompletableFuture::join);
+                .forEach(call -> requireNotRefused(call.join()));
         waitForLeaders(client);
         output.printResult(
                 json -> json.addStrings("lost_nodes", lostNodeIds).addLong("recovered_arc_count", leaderlessCount),
@@ -84,6 +87,36 @@ public final class RecoverCommand extends AdminCommand {
                                 : " Next, run 'arcstore node remove " + String.join(" ", lostNodeIds)
                                         + "' to rebuild their replicas."));
         return 0;
+    }
+
+    /** An override makes the nodes of a later history give up their data, so it never goes against one that answers. */
+    private void requireNoLaterHistory(ArcstoreClient client, ClusterStatus status) {
+        Topology own = status.topology();
+        List<String> otherSeeds = new ArrayList<>(cluster.getSeeds());
+        own.getCluster().members().forEach(member -> otherSeeds.remove(member.address()));
+        if (StatusSummary.compute(status).isRivalAnswering()
+                || otherSeeds.stream().anyMatch(seed -> hasLaterHistory(client, seed, own))) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "a node with a later history of this cluster answers, and an override would discard its data."
+                            + " Start the other nodes of that history, and these nodes yield to it");
+        }
+    }
+
+    private static boolean hasLaterHistory(ArcstoreClient client, String address, Topology own) {
+        if (!(client.callNode(address, new Request.GetTopology(0), CALL_TIMEOUT)
+                instanceof Response.TopologyResult(TopologyDelta whole))) {
+            return false;
+        }
+        return own.canApply(whole)
+                || (own.divergesFrom(whole)
+                        && Topology.create(whole).getHistory().supersedes(own.getHistory()));
+    }
+
+    private static void requireNotRefused(Response response) {
+        if (response instanceof Response.ErrorResponse error && error.code() == ErrorCode.INVALID_REQUEST) {
+            throw new ArcstoreException(error.code(), error.message());
+        }
     }
 
     /** A commit always needs a majority of the owners, whatever is declared. */

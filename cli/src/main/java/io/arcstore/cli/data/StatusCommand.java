@@ -63,9 +63,12 @@ public final class StatusCommand extends ClientCommand {
             lines.add("Unavailable: " + summary.arcsAwaitingController().size()
                     + " arcs wait for the controller, which has no leader, to confirm their restarted owners");
         }
+        String remedy = summary.isSuperseded()
+                ? "These nodes yield to that history once its controller answers. Start its nodes; see 'Old copies of disks' in the manual."
+                : "Start the nodes with the later data. Only if those are gone for good, run 'arcstore cluster recover'.";
         summary.stalenessEvidence()
-                .forEach(evidence -> lines.add("Unavailable: the disks may be old copies, because " + evidence
-                        + ". Start the missing nodes, or run 'arcstore cluster recover'."));
+                .forEach(evidence ->
+                        lines.add("Unavailable: the disks may be old copies, because " + evidence + ". " + remedy));
         status.nodes().stream()
                 .filter(node -> node.getCounters().getOrDefault("quarantine_directories", 0L) > 0)
                 .forEach(node -> lines.add(

@@ -12,6 +12,7 @@ import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ class ForkedHistoryIT {
 
     private final Map<Integer, Process> processes = new HashMap<>();
     private PortRange ports;
+    private String clusterId;
 
     @TempDir
     Path directory;
@@ -42,6 +44,9 @@ class ForkedHistoryIT {
         startNodes(OLD_NODES, "current", OLD_NODES);
         run(OLD_NODES, "cluster", "init").requireSuccess();
         run(OLD_NODES, "put", PROFILE, "\"old\"").requireSuccess();
+        try (ArcstoreClient client = connect(OLD_NODES)) {
+            clusterId = client.getStatus().topology().getClusterId();
+        }
         killNodes();
         runTool(
                 "cp",
@@ -55,9 +60,7 @@ class ForkedHistoryIT {
             return NEW_NODES.stream().allMatch(number -> status.contains(ports.getAddress(number)));
         });
         run(NEW_NODES, "node", "remove", "n1", "n2", "n3").requireSuccess();
-        TestCluster.waitUntil(
-                "the removed nodes exit",
-                () -> OLD_NODES.stream().map(processes::get).noneMatch(Process::isAlive));
+        awaitExitOfOldNodes();
         run(NEW_NODES, "put", PROFILE, "\"new\"").requireSuccess();
     }
 
@@ -70,6 +73,7 @@ class ForkedHistoryIT {
     @Test
     void silentSeedKeepsOldDisksFromServingUntilAnOperatorOverridesIt() throws IOException {
         signalNodes(NEW_NODES, "STOP");
+        deleteWatermarks();
         startNodes(OLD_NODES, "copy", List.of(1, 2, 3, 4));
 
         awaitStatus(OLD_NODES, "seed " + ports.getAddress(4) + " is silent and was never a member");
@@ -85,6 +89,7 @@ class ForkedHistoryIT {
     void undetectedForkStopsServingAtAClientsReportAndKeepsItsDataWhenTheHistoriesMeet() throws IOException {
         try (ArcstoreClient informed = connect(List.of(1, 4))) {
             signalNodes(NEW_NODES, "STOP");
+            deleteWatermarks();
             startNodes(OLD_NODES, "copy", OLD_NODES);
             TestCluster.waitUntil(
                     "the fork accepts a write",
@@ -100,9 +105,7 @@ class ForkedHistoryIT {
 
             signalNodes(NEW_NODES, "CONT");
 
-            TestCluster.waitUntil(
-                    "the nodes of the fork exit, since the valid history has removed them",
-                    () -> OLD_NODES.stream().map(processes::get).noneMatch(Process::isAlive));
+            awaitExitOfOldNodes();
             awaitStatus(NEW_NODES, "Node n7 keeps data in a quarantine directory");
             run(NEW_NODES, "cluster", "wait").requireSuccess();
             assertThat(forked.get(PROFILE).orElseThrow().getJson())
@@ -110,6 +113,64 @@ class ForkedHistoryIT {
                     .isEqualTo("\"new\"");
         }
         assertThat(directory.resolve("copy/n1")).isDirectoryContaining("glob:**/quarantine-*");
+    }
+
+    @Test
+    void watermarksKeepOldDisksFromServingUntilTheLaterHistoryReturnsWithOtherSeeds() throws IOException {
+        stopNewNodes();
+        for (int start = 0; start < 2; start++) {
+            killNodes();
+            startNodes(OLD_NODES, "copy", OLD_NODES);
+            awaitStatus(OLD_NODES, "before it started on its present disk");
+        }
+        try (ArcstoreClient client = connect(OLD_NODES)) {
+            assertUnavailable(client);
+        }
+
+        startNodes(NEW_NODES, "current", NEW_NODES);
+
+        awaitExitOfOldNodes();
+        assertThat(run(NEW_NODES, "get", PROFILE).requireSuccess()).contains("new");
+    }
+
+    @Test
+    void laterHistoryWithOtherSeedsWinsAndCannotBeOverriddenWhileANodeOfItAnswers() throws IOException {
+        stopNewNodes();
+        deleteWatermarks();
+        startNodes(OLD_NODES, "copy", OLD_NODES);
+        TestCluster.waitUntil(
+                "the fork accepts a write",
+                () -> run(OLD_NODES, "put", PROFILE, "\"forked\"").exitCode() == 0);
+
+        startNodes(List.of(4), "current", NEW_NODES);
+        awaitStatus(OLD_NODES, "supersedes this one");
+        assertThat(run(OLD_NODES, "status").output()).doesNotContain("cluster recover");
+        run(OLD_NODES, "cluster", "recover").requireFailure(1, "a node with a later history of this cluster answers");
+        startNodes(List.of(5, 6), "current", NEW_NODES);
+
+        awaitExitOfOldNodes();
+        assertThat(run(NEW_NODES, "get", PROFILE).requireSuccess()).contains("new");
+        assertThat(directory.resolve("copy/n1")).isDirectoryContaining("glob:**/quarantine-*");
+        assertThat(directory.resolve("current/n4")).isDirectoryNotContaining("glob:**/quarantine-*");
+    }
+
+    /** A clean stop stores the topology, so that the next start has no reason to contact the removed nodes. */
+    private void stopNewNodes() throws IOException {
+        signalNodes(NEW_NODES, "TERM");
+        NEW_NODES.forEach(number -> processes.get(number).onExit().join());
+    }
+
+    /** Destroys the evidence in /dev/shm, as a reboot of the old nodes does. */
+    private void deleteWatermarks() throws IOException {
+        for (int number : OLD_NODES) {
+            Files.delete(TestCluster.getWatermarkFile(clusterId, "n" + number));
+        }
+    }
+
+    private void awaitExitOfOldNodes() {
+        TestCluster.waitUntil(
+                "the old nodes exit, since the valid history has removed them",
+                () -> OLD_NODES.stream().map(processes::get).noneMatch(Process::isAlive));
     }
 
     private static void assertUnavailable(ArcstoreClient client) {

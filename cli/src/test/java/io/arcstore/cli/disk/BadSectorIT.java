@@ -1,5 +1,6 @@
 package io.arcstore.cli.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.cli.TestCluster;
@@ -47,6 +48,31 @@ class BadSectorIT {
         }
     }
 
+    @Test
+    void unreadableBlocksOfTheLogAreRestoredFromItsParity() throws IOException {
+        try (var disk = BadSectorFileSystem.mount(directory.resolve("nodes/n1"), directory.resolve("image"));
+                TestCluster cluster = TestCluster.start(directory, 1)) {
+            for (int number = 0; number < 5; number++) {
+                cluster.run("put", "users/" + number, "\"text-" + number + "\"").requireSuccess();
+            }
+            cluster.signalNode("n1", "KILL");
+            for (Path file : listFiles(disk, "stores/log/*.segment")) {
+                int offset = Files.readString(file, ISO_8859_1).indexOf("text-4");
+                if (offset >= 0) {
+                    disk.breakSector(file, offset);
+                }
+            }
+            breakSectors(disk, "stores/log/{manifest,*.segment}", 0);
+
+            cluster.run("cluster", "start").requireSuccess();
+
+            assertThat(cluster.run("export").requireSuccess().lines()).hasSize(5);
+            assertThat(cluster.readLog("n1"))
+                    .contains(".segment is unreadable at offset", "Reconstructed the invalid blocks")
+                    .doesNotContain("Log records are lost");
+        }
+    }
+
     private static void assertIntact(TestCluster cluster, IncompressibleRoots roots) {
         roots.verifyRoots();
         assertThat(cluster.run("export").requireSuccess().lines())
@@ -56,16 +82,19 @@ class BadSectorIT {
 
     /** Breaks one sector of each file that matches {@code glob}, at {@code fraction} of its size. */
     private static void breakSectors(BadSectorFileSystem disk, String glob, double fraction) throws IOException {
-        PathMatcher matcher = disk.path().getFileSystem().getPathMatcher("glob:" + glob);
-        List<Path> files;
-        try (Stream<Path> paths = Files.walk(disk.path())) {
-            files = paths.filter(path -> matcher.matches(disk.path().relativize(path)))
-                    .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
-                    .toList();
-        }
+        List<Path> files = listFiles(disk, glob);
         assertThat(files).as(glob).isNotEmpty();
         for (Path file : files) {
             disk.breakSector(file, (long) (fraction * (double) (Files.size(file) - 1)));
+        }
+    }
+
+    private static List<Path> listFiles(BadSectorFileSystem disk, String glob) throws IOException {
+        PathMatcher matcher = disk.path().getFileSystem().getPathMatcher("glob:" + glob);
+        try (Stream<Path> paths = Files.walk(disk.path())) {
+            return paths.filter(path -> matcher.matches(disk.path().relativize(path)))
+                    .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                    .toList();
         }
     }
 }

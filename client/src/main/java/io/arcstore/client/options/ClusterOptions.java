@@ -67,6 +67,11 @@ public final class ClusterOptions {
         return token.findTokenFile().map(Files::isRegularFile).orElse(true);
     }
 
+    /** Returns {@code --seeds}, which is empty for a local cluster. */
+    public List<String> getSeeds() {
+        return Objects.requireNonNullElse(seeds, List.of());
+    }
+
     /** Returns whether {@code --directory} or {@code --seeds} was given. */
     public boolean isExplicit() {
         return directory != null || seeds != null;

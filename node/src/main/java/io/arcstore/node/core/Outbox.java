@@ -69,6 +69,11 @@ public final class Outbox {
         send(peerId, message, MAX_FRAME_PAYLOAD_BYTES);
     }
 
+    /** Returns the random number that identifies this process in its frames. */
+    public long getIncarnation() {
+        return incarnation;
+    }
+
     /** Returns whether a frame goes to {@code peerId} in this iteration anyway. */
     public boolean hasMessagesFor(String peerId) {
         return frames.containsKey(peerId);

@@ -1,6 +1,7 @@
 package io.arcstore.node.core;
 
 import io.arcstore.protocol.DelayReport;
+import io.arcstore.protocol.LogLineage;
 import io.arcstore.protocol.NodeHealth;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage.Heartbeat;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,7 @@ public final class PeerMonitor {
     private final Outbox outbox;
     private final ActivityTimer activity;
     private final long demotionNanos;
+    private final Supplier<LogLineage> lineageSource;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final SlowNodeDetector detector = new SlowNodeDetector();
     private BiConsumer<String, Boolean> listener = (peerId, hasRestarted) -> {};
@@ -71,7 +74,14 @@ public final class PeerMonitor {
         }
     }
 
-    public PeerMonitor(String ownId, Scheduler scheduler, Outbox outbox, ActivityTimer activity, long demotionNanos) {
+    public PeerMonitor(
+            String ownId,
+            Scheduler scheduler,
+            Outbox outbox,
+            ActivityTimer activity,
+            long demotionNanos,
+            Supplier<LogLineage> lineageSource) {
+        this.lineageSource = lineageSource;
         this.ownId = ownId;
         this.scheduler = scheduler;
         this.outbox = outbox;
@@ -242,7 +252,15 @@ public final class PeerMonitor {
 
     private void sendHeartbeat(Peer peer) {
         DelayReport delays = detector.createReport(peer.link);
-        outbox.send(peer.id, new Heartbeat(isMonitoring(peer), peer.isHeard, ownHealth, peer.leadershipDigest, delays));
+        outbox.send(
+                peer.id,
+                new Heartbeat(
+                        isMonitoring(peer),
+                        peer.isHeard,
+                        ownHealth,
+                        peer.leadershipDigest,
+                        delays,
+                        lineageSource.get()));
     }
 
     private void updateState(Peer peer, boolean hasRestarted) {

@@ -86,11 +86,12 @@ public final class DurableReplica {
      * had lost. That of the predecessor counts too, since it may have crashed before this record was durable.
      */
     public void clearLostEntriesIfAdmitted(String nodeId, Membership applied) {
-        if (hasLostEntries()
+        if ((hasLostEntries() || log.isOldCopy())
                 && (applied.hasVoter(new Voter(nodeId, incarnationId))
                         || (predecessorId != ReplicaHistory.NO_INCARNATION
                                 && applied.hasVoter(new Voter(nodeId, predecessorId))))) {
             log.setLostEnd(LogPosition.NONE);
+            log.setOldCopy(false);
             sharedLog.append(getHardState());
         }
     }
@@ -114,6 +115,6 @@ public final class DurableReplica {
     }
 
     private HardStateChanged getHardState() {
-        return new HardStateChanged(getId(), incarnationId, log.getCurrentTerm(), log.getLostEnd());
+        return new HardStateChanged(getId(), incarnationId, log.getCurrentTerm(), log.getLostEnd(), log.isOldCopy());
     }
 }

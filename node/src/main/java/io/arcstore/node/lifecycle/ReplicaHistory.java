@@ -63,6 +63,7 @@ final class ReplicaHistory {
     void replayHardState(HardStateChanged hardState) {
         incarnationId = hardState.incarnationId();
         recordedLostEnd = hardState.lostEnd();
+        log.setOldCopy(hardState.isOldCopy());
         log.observeTerm(hardState.term());
     }
 

@@ -1,5 +1,6 @@
 package io.arcstore.node.lifecycle;
 
+import io.arcstore.model.Arc;
 import io.arcstore.node.wal.Checkpointer;
 import io.arcstore.node.wal.ReplicaId;
 import io.arcstore.node.wal.SharedLog;
@@ -87,6 +88,9 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
                     new DurableReplica(recovered.descriptor(), incarnationId, recovered.log(), recovered.state(), log);
             if (isOnlyCopy && verification == Verification.TRUNCATED) {
                 recovered.log().setLostEnd(LogPosition.UNBOUNDED);
+            } else if (verification.isBehindWatermark() && arcId != Arc.CONTROLLER_ID) {
+                // The epoch shows exactly whether a copy of the controller is old; see SharedLog.getLaterEpoch.
+                recovered.log().setOldCopy(true);
             } else {
                 replica.predecessorId = recovered.incarnationId();
             }
@@ -128,6 +132,7 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
             // The lost records may include the creation and the entries of this child.
             childLog.setLostEnd(LogPosition.UNBOUNDED);
         }
+        childLog.setOldCopy(childLog.isOldCopy() || parent.getLog().isOldCopy());
         // With the parent's incarnation id the child is a voter at once. An earlier child may have used and discarded
         // that id.
         boolean isFirstApplication = origin.position().index() > parent.recoveredCommitIndex;

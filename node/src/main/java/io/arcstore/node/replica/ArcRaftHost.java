@@ -105,6 +105,11 @@ final class ArcRaftHost implements RaftHost {
         return replicas.isLogLossAccepted();
     }
 
+    @Override
+    public boolean isRollbackAccepted() {
+        return replicas.isRollbackAccepted();
+    }
+
     private void runUnlessClosed(Runnable task) {
         if (!replica.isClosed()) {
             task.run();

@@ -213,7 +213,8 @@ public final class ArcReplica {
                 machine == null ? 0 : machine.getWriteSample().getMutationCount(),
                 getIntegrity() != Integrity.INTACT,
                 getIntegrity() == Integrity.UNREPAIRABLE,
-                raft.isBlockedByLogLoss());
+                raft.isBlockedByLogLoss(),
+                raft.isBlockedByOldCopies());
     }
 
     public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, int maxBytes, @Nullable Position after) {

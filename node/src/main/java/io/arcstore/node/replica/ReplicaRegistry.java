@@ -58,6 +58,7 @@ public final class ReplicaRegistry {
     private List<ArcReplica> tickingReplicas = new ArrayList<>();
     private List<String> lostNodes = List.of();
     private boolean isLogLossAccepted;
+    private boolean isRollbackAccepted;
     private long lostNodesDeadlineNanos;
 
     public ReplicaRegistry(NodeContext context, ReplicaEnvironment environment) {
@@ -92,7 +93,7 @@ public final class ReplicaRegistry {
                             .count(),
                     switch (verification) {
                         case CURRENT -> "is current, so voters remain voters";
-                        case TRUNCATED -> "lacks synced records, so it is damaged or an old copy";
+                        case TRUNCATED, REPLACED -> "lacks synced records, so it is damaged or an old copy";
                         case UNKNOWN -> "is not known to be current, so each must be admitted again";
                     });
         }
@@ -213,6 +214,7 @@ public final class ReplicaRegistry {
 
     public void declareNodesLost(List<String> nodeIds, boolean acceptsLogLoss) {
         isLogLossAccepted = acceptsLogLoss;
+        isRollbackAccepted = true;
         lostNodes = nodeIds;
         lostNodesDeadlineNanos = context.getNanos() + LOST_NODES_NANOS;
         getAll().forEach(ArcReplica::markDirty);
@@ -245,6 +247,10 @@ public final class ReplicaRegistry {
 
     List<String> getLostNodes() {
         return context.getNanos() - lostNodesDeadlineNanos < 0 ? lostNodes : List.of();
+    }
+
+    boolean isRollbackAccepted() {
+        return isRollbackAccepted && context.getNanos() - lostNodesDeadlineNanos < 0;
     }
 
     boolean isLogLossAccepted() {

@@ -5,6 +5,7 @@ import io.arcstore.model.ClusterState;
 import io.arcstore.model.History;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
@@ -31,6 +32,9 @@ public final class HistoryGuard {
 
     private static final long OVERRIDE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** More than two of the intervals at which a controller contacts its silent and its removed members. */
+    private static final long RIVAL_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(25);
+
     private final NodeContext context;
     private Consumer<Topology> rivalListener = _ -> {};
     private List<String> silentSeeds = List.of();
@@ -42,6 +46,7 @@ public final class HistoryGuard {
     private @Nullable History rivalHistory;
 
     private boolean hasRivalTopology;
+    private long lastRivalAnswerNanos;
     private boolean isPolling;
     private Runnable onCleared = () -> {};
     private long clearanceEndNanos;
@@ -51,7 +56,7 @@ public final class HistoryGuard {
         this.context = context;
         this.clearanceEndNanos = context.getNanos();
         this.overrideEndNanos = clearanceEndNanos;
-        context.topology().addListener(_ -> forgetSupersededRival());
+        context.topology().addListener(this::onTopologyChanged);
     }
 
     /** {@code listener} gets the topology of each superseding history that this node learns of. */
@@ -64,16 +69,9 @@ public final class HistoryGuard {
         silentSeeds = addresses;
     }
 
-    /** On an owner of the controller, sends a frame to each removed member among {@code seeds}. One that runs a fork learns that from it. */
-    public void contactRemovedMembers(List<String> seeds) {
-        Topology own = context.topology().get();
-        if (own.getPlacement(Arc.CONTROLLER_ID).arc().owners().contains(context.nodeId())) {
-            own.getCluster().mapRemovedAddresses().forEach((nodeId, address) -> {
-                if (seeds.contains(address)) {
-                    context.outbox().send(nodeId, new PeerMessage.TopologyQuery(own.getEpoch()));
-                }
-            });
-        }
+    /** Returns whether a node with a superseding history has recently sent its topology. No override is accepted then. */
+    public boolean isRivalAnswering() {
+        return hasRivalTopology && context.getNanos() - lastRivalAnswerNanos < RIVAL_SILENCE_NANOS;
     }
 
     public boolean isSuperseded() {
@@ -90,6 +88,7 @@ public final class HistoryGuard {
         if (!hasRivalTopology) {
             rivalHistory = null;
         }
+        context.log().forgetLaterEpoch();
         overrideEndNanos = context.getNanos() + OVERRIDE_NANOS;
     }
 
@@ -113,8 +112,12 @@ public final class HistoryGuard {
 
     /** Takes the topology of a history that diverges from the one of this node. */
     void onDivergentTopology(Topology other) {
-        if (!hasRivalTopology
-                && other.getHistory().supersedes(context.topology().get().getHistory())) {
+        if (!other.getHistory().supersedes(context.topology().get().getHistory())) {
+            return;
+        }
+        lastRivalAnswerNanos = context.getNanos();
+        endOverride();
+        if (!hasRivalTopology) {
             rivalHistory = other.getHistory();
             hasRivalTopology = true;
             PeerMessage update = new PeerMessage.TopologyUpdate(other.getDeltaSince(0));
@@ -132,7 +135,9 @@ public final class HistoryGuard {
         return new StalenessEvidence(
                 reportedHistory.divergesFrom(own.getHistory()) ? 0 : reportedHistory.epoch(),
                 silentSeeds.size() > unknownAddressCount ? silentSeeds : List.of(),
-                rivalHistory == null ? 0 : rivalHistory.epoch());
+                rivalHistory == null ? 0 : rivalHistory.epoch(),
+                context.log().getLaterEpoch(),
+                isRivalAnswering());
     }
 
     /**
@@ -197,7 +202,13 @@ public final class HistoryGuard {
         }
     }
 
-    private void forgetSupersededRival() {
+    private void onTopologyChanged(TopologyDelta delta) {
+        context.log().recordEpoch(delta.epoch());
+        if (delta.baseEpoch() > 0
+                && context.topology().get().getCluster().recoveries().stream()
+                        .anyMatch(recovery -> recovery.isForced() && recovery.epoch() > delta.baseEpoch())) {
+            context.log().forgetLaterEpoch();
+        }
         if (rivalHistory != null
                 && !rivalHistory.supersedes(context.topology().get().getHistory())) {
             rivalHistory = null;

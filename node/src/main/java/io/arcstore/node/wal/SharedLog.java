@@ -3,15 +3,18 @@ package io.arcstore.node.wal;
 import io.arcstore.node.wal.WalRecord.AppendEnded;
 import io.arcstore.node.wal.WalRecord.EntriesAppended;
 import io.arcstore.protocol.DiskSpace;
+import io.arcstore.protocol.LogLineage;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.RestartMemory.Watermark;
 import io.netty.buffer.ByteBuf;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Appends are numbered, and {@link RestartMemory} holds the highest number on which a sent message may depend. A later process
  * whose log reaches that number has a current disk. Each process draws a nonce, so that a copy of the disk which has run
- * elsewhere cannot reach the number with other records.
+ * elsewhere cannot reach the number with other records. A process with a current disk continues the numbers, which lets
+ * its peers notice a disk that went back together with its restart memory; see {@link LogLineage}.
  */
 public final class SharedLog {
     /** An append that takes longer than this marks the disk as stalled, which moves the leaderships away. */
@@ -45,7 +49,12 @@ public final class SharedLog {
     private long openSequence = 1;
     private long durableSequence;
     private long requiredSequence = openSequence;
+    private long lineageId;
+    private long startSequence;
+    private long epoch;
+    private long laterEpoch;
     private boolean isRestartMemoryAttached;
+    private boolean isBehindWatermark;
     private @Nullable AppendEnded lastReplayedAppend;
     private long lastReadAddress = -1;
     private @Nullable LogSlice lastReadSlice;
@@ -59,7 +68,14 @@ public final class SharedLog {
         CURRENT,
         /** It ends before records that the last process had synced. */
         TRUNCATED,
-        UNKNOWN
+        /** It lacks every record that the last process had synced. */
+        REPLACED,
+        UNKNOWN;
+
+        /** Returns whether the disk is proven to be an old copy, or damaged. */
+        public boolean isBehindWatermark() {
+            return this == TRUNCATED || this == REPLACED;
+        }
     }
 
     /** Receives the content of the log, oldest first. */
@@ -82,6 +98,7 @@ public final class SharedLog {
         this.logStore = logStore;
         this.restartMemory = restartMemory;
         this.nonce = nonce;
+        this.lineageId = nonce;
         this.nanoClock = nanoClock;
         this.flushRequester = flushRequester;
         this.maxUnsyncedBytes = maxUnsyncedBytes;
@@ -95,6 +112,7 @@ public final class SharedLog {
                 WalRecord record = WalCodec.decode(bytes);
                 if (record instanceof AppendEnded ended) {
                     lastReplayedAppend = ended;
+                    laterEpoch = ended.laterEpoch();
                 }
                 countEntries(record);
                 listener.onRecord(address, record);
@@ -118,18 +136,53 @@ public final class SharedLog {
         if (isRestartMemoryAttached) {
             return Verification.UNKNOWN;
         }
-        RestartMemory.Watermark watermark = restartMemory.takeWatermark(clusterId);
+        Watermark watermark = restartMemory.takeWatermark(clusterId);
         isRestartMemoryAttached = true;
-        requireSequence(requiredSequence);
-        if (watermark == null || lastReplayedAppend == null || lastReplayedAppend.nonce() != watermark.nonce()) {
-            return Verification.UNKNOWN;
+        Verification verification = Verification.UNKNOWN;
+        if (watermark != null) {
+            verification = verifyReplay(watermark);
+            laterEpoch = Math.max(laterEpoch, watermark.epoch());
+            if (verification == Verification.CURRENT && watermark.lineageId() != 0 && openSequence == 1) {
+                lineageId = watermark.lineageId();
+                startSequence = Objects.requireNonNull(lastReplayedAppend).sequence();
+                openSequence = startSequence + 1;
+                requiredSequence = openSequence;
+            }
         }
-        if (lastReplayedAppend.sequence() >= watermark.sequence()) {
-            return Verification.CURRENT;
+        isBehindWatermark = verification.isBehindWatermark();
+        writeWatermark();
+        return verification;
+    }
+
+    /** Returns the position of this process among those that have continued the same log. */
+    public LogLineage getLineage() {
+        long previousId = 0;
+        if (lineageId == nonce && lastReplayedAppend != null) {
+            previousId =
+                    lastReplayedAppend.lineageId() == 0 ? lastReplayedAppend.nonce() : lastReplayedAppend.lineageId();
         }
-        return lastReplayedAppend.sequence() < watermark.durableSequence()
-                ? Verification.TRUNCATED
-                : Verification.UNKNOWN;
+        return new LogLineage(lineageId, previousId, startSequence, Math.max(startSequence, durableSequence));
+    }
+
+    /** Returns 0, or a placement epoch that an earlier process of this node has seen and that this one has not reached. */
+    public long getLaterEpoch() {
+        return laterEpoch;
+    }
+
+    /** Records the epoch of the topology of this node. */
+    public void recordEpoch(long newEpoch) {
+        epoch = newEpoch;
+        laterEpoch = laterEpoch > epoch ? laterEpoch : 0;
+        writeWatermark();
+    }
+
+    /** Discards {@link #getLaterEpoch}, after an operator has abandoned the history that had it. */
+    public void forgetLaterEpoch() {
+        if (laterEpoch != 0) {
+            laterEpoch = 0;
+            writeWatermark();
+            runWhenDurable(() -> {});
+        }
     }
 
     public void append(WalRecord record) {
@@ -152,7 +205,7 @@ public final class SharedLog {
             return;
         }
         long sequence = openSequence++;
-        addRecord(new AppendEnded(nonce, sequence));
+        addRecord(new AppendEnded(nonce, sequence, laterEpoch, lineageId == nonce ? 0 : lineageId));
         List<Runnable> submittedCallbacks = callbacks;
         long submittedBytes = appendedBytes;
         appendStartNanos.addLast(nanoClock.getAsLong());
@@ -243,8 +296,27 @@ public final class SharedLog {
 
     private void requireSequence(long sequence) {
         requiredSequence = Math.max(requiredSequence, sequence);
+        writeWatermark();
+    }
+
+    private void writeWatermark() {
         if (isRestartMemoryAttached) {
-            restartMemory.writeWatermark(nonce, requiredSequence, durableSequence);
+            // Until the first append has stored that the log is old, the watermark must stay ahead of it.
+            long claimedSequence = isBehindWatermark ? Math.max(1, durableSequence) : durableSequence;
+            restartMemory.writeWatermark(
+                    new Watermark(nonce, requiredSequence, claimedSequence, lineageId, Math.max(epoch, laterEpoch)));
         }
+    }
+
+    private Verification verifyReplay(Watermark watermark) {
+        if (lastReplayedAppend == null || lastReplayedAppend.nonce() != watermark.nonce()) {
+            return watermark.durableSequence() > 0 ? Verification.REPLACED : Verification.UNKNOWN;
+        }
+        if (lastReplayedAppend.sequence() >= watermark.sequence()) {
+            return Verification.CURRENT;
+        }
+        return lastReplayedAppend.sequence() < watermark.durableSequence()
+                ? Verification.TRUNCATED
+                : Verification.UNKNOWN;
     }
 }

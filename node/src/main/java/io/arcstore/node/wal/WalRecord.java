@@ -1,5 +1,7 @@
 package io.arcstore.node.wal;
 
+import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.LogSlice;
@@ -12,9 +14,15 @@ public sealed interface WalRecord {
     @Tag(1)
     record ReplicaCreated(ReplicaSummary summary) implements WalRecord {}
 
-    /** {@code lostEnd} is that of {@link io.arcstore.raft.RaftLog#getLostEnd}. */
+    /** {@code lostEnd} is that of {@link io.arcstore.raft.RaftLog#getLostEnd}, and likewise {@code isOldCopy}. */
     @Tag(2)
-    record HardStateChanged(ReplicaId id, long incarnationId, long term, LogPosition lostEnd) implements WalRecord {}
+    record HardStateChanged(
+            ReplicaId id,
+            long incarnationId,
+            long term,
+            LogPosition lostEnd,
+            @OptionalField(1) @Since(5) boolean isOldCopy)
+            implements WalRecord {}
 
     @Tag(3)
     record EntriesAppended(ReplicaId id, LogSlice slice) implements WalRecord {}
@@ -31,9 +39,14 @@ public sealed interface WalRecord {
     @Tag(6)
     record ReplicasListed(List<ReplicaSummary> replicas) implements WalRecord {}
 
-    /** Ends append number {@code sequence} of the process that drew {@code nonce}. */
+    /** Ends append number {@code sequence} of the process that drew {@code nonce}. For {@code laterEpoch}, see {@link SharedLog#getLaterEpoch}. {@code lineageId} is 0 if it equals {@code nonce}. */
     @Tag(7)
-    record AppendEnded(long nonce, long sequence) implements WalRecord {}
+    record AppendEnded(
+            long nonce,
+            long sequence,
+            @OptionalField(1) @Since(5) long laterEpoch,
+            @OptionalField(2) @Since(5) long lineageId)
+            implements WalRecord {}
 
     /** The committed entry at {@code position} in the log of {@code parentArcId}. */
     record SplitOrigin(long parentArcId, LogPosition position) {}

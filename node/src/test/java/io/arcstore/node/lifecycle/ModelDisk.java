@@ -153,8 +153,8 @@ final class ModelDisk implements LogStore, RestartMemory {
     }
 
     @Override
-    public void writeWatermark(long nonce, long sequence, long durableSequence) {
-        watermark = new Watermark(nonce, sequence, durableSequence);
+    public void writeWatermark(Watermark newWatermark) {
+        watermark = newWatermark;
     }
 
     private static boolean runCallbacks(List<Runnable> callbacks) {

@@ -115,7 +115,7 @@ class CheckpointerTest {
         }
 
         @Override
-        public void writeWatermark(long nonce, long sequence, long durableSequence) {
+        public void writeWatermark(Watermark watermark) {
             throw new UnsupportedOperationException();
         }
     }

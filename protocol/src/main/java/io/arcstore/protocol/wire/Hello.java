@@ -1,12 +1,11 @@
 package io.arcstore.protocol.wire;
 
 import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
 /** The first frame of a connection, from the side that opened it. {@code toString} omits the token. */
 public sealed interface Hello {
-    String token();
-
     /** Opens a connection for {@link RequestFrame}s. */
     @Tag(42908)
     record Client(String token) implements Hello {
@@ -15,6 +14,16 @@ public sealed interface Hello {
             return "Hello.Client";
         }
     }
+
+    /**
+     * Tells a removed member, which may run on an old disk, where the cluster has continued. It has no token, because the address of
+     * that member may belong to a stranger by now.
+     *
+     * @param signature the HMAC of the cluster id and {@code address} under the root token
+     */
+    @Tag(1402)
+    @Since(5)
+    record Announcement(String address, String signature) implements Hello {}
 
     /**
      * Opens a connection for peer frames in both directions.

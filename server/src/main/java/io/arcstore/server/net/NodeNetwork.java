@@ -3,6 +3,7 @@ package io.arcstore.server.net;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.RequestHandler;
@@ -31,6 +32,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets of a node: one port for clients and peers, and the connections that the node opens. */
@@ -48,6 +50,7 @@ public final class NodeNetwork {
     private final PeerTransport transport;
     private final ClientSession.Shared clients;
     private @Nullable NodeEndpoint node;
+    private Consumer<String> announcementListener = _ -> {};
 
     public NodeNetwork(NodeConfiguration configuration, NodeLoop loop, RequestHandler requestHandler) {
         MemoryBudget memory = MemoryBudget.ofHeap(configuration.heapBytes());
@@ -76,6 +79,23 @@ public final class NodeNetwork {
     /** Returns the addresses of the peers that have connected. Any thread may call it. */
     public List<String> getAnnouncedAddresses() {
         return transport.getAnnouncedAddresses();
+    }
+
+    /** Returns the address of a member, or of a peer that has connected. */
+    public @Nullable String findPeerAddress(String peerId) {
+        return transport.findAddress(peerId);
+    }
+
+    /** {@code listener} gets the address of each node of this cluster that sends a {@link Hello.Announcement}. */
+    public void setAnnouncementListener(Consumer<String> listener) {
+        announcementListener = listener;
+    }
+
+    /** Tells whatever listens on {@code address} where this node is. The node must belong to a cluster. */
+    public void sendAnnouncement(String address) {
+        String clusterId = Objects.requireNonNull(getNode().getTopology()).getClusterId();
+        transport.sendHello(
+                address, new Hello.Announcement(self.address(), credentials.signAddress(clusterId, self.address())));
     }
 
     /** Directs all input to {@code endpoint}. It is called on the loop, before the node sends anything. */
@@ -168,6 +188,14 @@ public final class NodeNetwork {
                     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_CLIENT_SOCKET_UNSENT_BYTES);
                     connection.establish(
                             new ClientSession(connection, clients, authorizer, version), clients.outputBudget());
+                }
+                case Hello.Announcement(String address, String signature) -> {
+                    Topology topology = getNode().getTopology();
+                    if (topology == null || !credentials.isSignedAddress(topology.getClusterId(), address, signature)) {
+                        throw new ArcstoreException(
+                                ErrorCode.UNAUTHENTICATED, "another cluster had a member at this address");
+                    }
+                    announcementListener.accept(address);
                 }
                 case Hello.Peer peer -> {
                     credentials.authenticatePeer(peer.token(), channel);

@@ -15,6 +15,7 @@ import io.arcstore.protocol.wire.Hello;
 import io.arcstore.server.security.NodeCredentials;
 import io.arcstore.server.security.ServerTls;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -25,9 +26,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,7 @@ final class PeerTransport implements Transport {
     /** A connection without frames is closed after one to two of these intervals. Heartbeats keep those of shared arcs open. */
     private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final long HELLO_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int MIN_BULK_RESULT_BYTES = 512 << 10;
 
     private final String nodeId;
@@ -57,6 +61,16 @@ final class PeerTransport implements Transport {
     private final Map<String, PeerLink> links = new HashMap<>();
     private final Map<String, PeerLink> bulkLinks = new HashMap<>();
     private long handledRevocationCount;
+
+    private static final class IgnoredReplySession implements Session {
+        @Override
+        public int getMaxFrameBytes() {
+            return Frames.MAX_HELLO_BYTES;
+        }
+
+        @Override
+        public void onFrame(ByteBuf body) {}
+    }
 
     PeerTransport(
             Member self,
@@ -116,15 +130,32 @@ final class PeerTransport implements Transport {
     /** Returns a connection that takes output at once, or null if the peer has no address. It never closes reentrantly. */
     @Nullable
     Connection dial(String peerId, boolean isBulk, Session session) {
-        String address = memberAddresses.getOrDefault(peerId, announcedAddresses.get(peerId));
+        String address = findAddress(peerId);
         if (address == null) {
             return null;
         }
-        Connection connection = new Connection(connections, outputBudget, session);
         int requiredVersion = ConnectionVersion.getClusterVersion(node.get()).required();
-        connection.send(output -> Frames.writeHello(
+        return openConnection(
+                address,
                 new Hello.Peer(credentials.getPresentedToken(), nodeId, ownAddress, peerId, isBulk, requiredVersion),
-                output));
+                session,
+                reason -> connections.logWarning("cannot dial peer " + peerId + ": " + reason));
+    }
+
+    /** Sends {@code hello} on a connection of its own, and ignores the reply. The address may no longer exist. */
+    void sendHello(String address, Hello hello) {
+        Connection connection = openConnection(address, hello, new IgnoredReplySession(), _ -> {});
+        loop.schedule(HELLO_CONNECTION_NANOS, connection::close);
+    }
+
+    @Nullable
+    String findAddress(String peerId) {
+        return memberAddresses.getOrDefault(peerId, announcedAddresses.get(peerId));
+    }
+
+    private Connection openConnection(String address, Hello hello, Session session, Consumer<Throwable> onUnresolved) {
+        Connection connection = new Connection(connections, outputBudget, session);
+        connection.send(output -> Frames.writeHello(hello, output));
         // Resolving a host name blocks.
         var _ = CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(address), Thread::startVirtualThread)
                 .whenCompleteAsync(
@@ -132,7 +163,7 @@ final class PeerTransport implements Transport {
                             if (failure == null) {
                                 connect(connection, socketAddress);
                             } else {
-                                connections.logWarning("cannot dial peer " + peerId + ": " + failure.getCause());
+                                onUnresolved.accept(Objects.requireNonNullElse(failure.getCause(), failure));
                                 connection.close();
                             }
                         },

@@ -1,5 +1,7 @@
 package io.arcstore.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.arcstore.client.ClientOptions;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
@@ -11,10 +13,13 @@ import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Response;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLException;
 import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
@@ -100,9 +105,29 @@ public final class NodeCredentials {
         }
     }
 
+    /** Returns a proof that a holder of the root token of {@code clusterId} is at {@code address}. It does not reveal the token. */
+    public String signAddress(String clusterId, String address) {
+        return computeSignature(getPresentedToken(), clusterId, address);
+    }
+
+    public boolean isSignedAddress(String clusterId, String address, String signature) {
+        return rootTokens.stream()
+                .anyMatch(rootToken -> TokenText.isEqual(signature, computeSignature(rootToken, clusterId, address)));
+    }
+
     /** Like {@link TokenText#resolveToken}, for the root tokens too. */
     AccessToken resolveToken(String text, @Nullable Topology topology) {
         return isRootToken(text) ? AccessToken.ROOT : TokenText.resolveToken(text, topology);
+    }
+
+    private static String computeSignature(String rootToken, String clusterId, String address) {
+        try {
+            Mac mac = Mac.getInstance("HmacSHA256");
+            mac.init(new SecretKeySpec(rootToken.getBytes(UTF_8), mac.getAlgorithm()));
+            return HexFormat.of().formatHex(mac.doFinal((clusterId + "\n" + address).getBytes(UTF_8)));
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException("every JDK has HmacSHA256", exception);
+        }
     }
 
     private boolean isRootToken(String text) {

@@ -162,6 +162,7 @@ final class SyntheticCluster implements InvocationHandler {
                 ledSamples * (isGiantPartition(arc) ? 5000 : 8),
                 false,
                 false,
+                false,
                 false);
     }
 

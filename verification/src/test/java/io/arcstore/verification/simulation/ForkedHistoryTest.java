@@ -13,10 +13,12 @@ import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.Environment;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,7 @@ class ForkedHistoryTest {
         SimulatedClient informed = cluster.createClient();
         informed.awaitJson(PROFILE);
         setNewNodesPaused(true);
+        cutPowerOfOldNodes();
 
         restoreOldDisks();
         informed.get(PROFILE).awaitCompletion();
@@ -72,10 +75,35 @@ class ForkedHistoryTest {
     }
 
     @Test
+    void epochInTheWatermarkPreventsTheRecoveryAlsoAfterARestartAndAReboot() {
+        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+        setNewNodesPaused(true);
+        restoreOldDisks();
+        // The third disk has no evidence against it, as if its node had been down since the copy.
+        cluster.getNode("n3").cutPower();
+        cluster.getNode("n3").restoreDisk(oldDisks.get("n3"));
+
+        for (Consumer<SimulatedNode> stop :
+                List.<Consumer<SimulatedNode>>of(SimulatedNode::kill, SimulatedNode::cutPower, SimulatedNode::kill)) {
+            OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).start());
+            cluster.runFor(20 * SECOND);
+            assertThat(cluster.createClient().get(PROFILE).awaitCompletion().findErrorCode())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+            OLD_NODES.forEach(nodeId -> stop.accept(cluster.getNode(nodeId)));
+        }
+
+        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).start());
+        setNewNodesPaused(false);
+        cluster.awaitHealthy();
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    @Test
     void forkKeepsItsDocumentsAndStopsServingWhenItMeetsTheValidHistory() {
         moveArc(Arc.CONTROLLER_ID, NEW_NODES);
         long validEpoch = cluster.getTopology().getEpoch();
         setNewNodesPaused(true);
+        cutPowerOfOldNodes();
         restoreOldDisks();
         SimulatedClient forked = cluster.createClient();
         forked.setTimeout(30 * SECOND);
@@ -93,6 +121,9 @@ class ForkedHistoryTest {
         assertThat(rivalsByNodeId)
                 .containsOnlyKeys(OLD_NODES)
                 .allSatisfy((_, rival) -> assertThat(rival.getEpoch()).isGreaterThanOrEqualTo(validEpoch));
+        OLD_NODES.forEach(nodeId -> cluster.getOperator().callNode(nodeId, new Request.DeclareNodesLost(List.of())));
+        cluster.runFor(30 * SECOND);
+        assertThat(rivalsByNodeId).as("the override is refused").containsOnlyKeys(OLD_NODES);
         assertThat(OLD_NODES).allMatch(nodeId -> cluster.getInspector().findReplica(nodeId, 1) != null);
         assertThat(forked.awaitJson(PROFILE)).isEqualTo("\"new\"");
     }
@@ -115,6 +146,11 @@ class ForkedHistoryTest {
         cluster.getNodeIds()
                 .forEach(nodeId -> client.getProcess().getRouter().callNode(nodeId, request, SECOND, _ -> {}));
         cluster.runFor(2 * SECOND);
+    }
+
+    /** Destroys the evidence in their watermarks. */
+    private void cutPowerOfOldNodes() {
+        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).cutPower());
     }
 
     private void restoreOldDisks() {

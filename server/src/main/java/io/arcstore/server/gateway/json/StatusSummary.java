@@ -8,6 +8,7 @@ import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ResumeBlockers;
+import io.arcstore.protocol.StalenessEvidence;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +26,9 @@ import java.util.stream.Stream;
  *     the controller has a leader
  * @param arcsWithLogLoss the arcs that have no leader because a majority of their owners has lost log entries
  * @param resumeBlockers the nodes that would make a resume fail; empty unless the cluster is draining
- * @param stalenessEvidence why the nodes distrust their disks; empty unless that keeps the controller or a node from serving
+ * @param stalenessEvidence why the nodes distrust their disks; empty unless that keeps an arc or a node from serving
+ * @param isSuperseded whether a node knows of a later history of the cluster
+ * @param isRivalAnswering whether a node of that history answers, which rules out an override
  */
 public record StatusSummary(
         Backlog backlog,
@@ -33,7 +36,9 @@ public record StatusSummary(
         List<Long> arcsAwaitingController,
         List<Long> arcsWithLogLoss,
         List<ControllerResponse.Blocker> resumeBlockers,
-        List<String> stalenessEvidence) {
+        List<String> stalenessEvidence,
+        boolean isSuperseded,
+        boolean isRivalAnswering) {
     public static StatusSummary compute(ClusterStatus status) {
         List<Response.NodeStatus> statuses = status.nodes().stream()
                 .map(NodeReport::status)
@@ -63,7 +68,9 @@ public record StatusSummary(
                         .sorted()
                         .toList(),
                 status.isDraining() ? ResumeBlockers.findNodeBlockers(status.topology(), statuses, backlog) : List.of(),
-                describeEvidence(statuses, !hasController && !awaitedNodes.containsKey(Arc.CONTROLLER_ID)));
+                describeEvidence(statuses, !hasController && !awaitedNodes.containsKey(Arc.CONTROLLER_ID)),
+                streamEvidence(statuses).anyMatch(evidence -> evidence.rivalEpoch() > 0),
+                streamEvidence(statuses).anyMatch(StalenessEvidence::isRivalAnswering));
     }
 
     public static long countReplicas(NodeReport node) {
@@ -91,13 +98,18 @@ public record StatusSummary(
     private static List<String> describeEvidence(List<Response.NodeStatus> statuses, boolean isRecoveryPending) {
         long epoch =
                 statuses.stream().mapToLong(Response.NodeStatus::epoch).max().orElse(0);
-        return statuses.stream()
-                .map(Response.NodeStatus::stalenessEvidence)
-                .filter(Objects::nonNull)
+        Stream<String> nodeEvidence = streamEvidence(statuses)
                 .filter(evidence -> isRecoveryPending || evidence.rivalEpoch() > 0)
-                .flatMap(evidence -> evidence.describeAgainst(epoch).stream())
-                .distinct()
-                .toList();
+                .flatMap(evidence -> evidence.describeAgainst(epoch).stream());
+        Stream<String> arcEvidence = statuses.stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(ReplicaStatus::isBlockedByOldCopies)
+                .map(_ -> "every owner of some arcs had synced log records that its present disk lacks");
+        return Stream.concat(nodeEvidence, arcEvidence).distinct().toList();
+    }
+
+    private static Stream<StalenessEvidence> streamEvidence(List<Response.NodeStatus> statuses) {
+        return statuses.stream().map(Response.NodeStatus::stalenessEvidence).filter(Objects::nonNull);
     }
 
     private static List<Long> findArcsAwaitingController(List<Response.NodeStatus> statuses) {
@@ -116,7 +128,8 @@ public record StatusSummary(
                 && replicas.stream()
                         .allMatch(replica -> replica.awaitedNodes().isEmpty()
                                 && replica.liveVoters().isEmpty()
-                                && !replica.isBlockedByLogLoss())
+                                && !replica.isBlockedByLogLoss()
+                                && !replica.isBlockedByOldCopies())
                 && !isMajority(replicas.stream().filter(ReplicaStatus::isVoter).count(), arc);
     }
 

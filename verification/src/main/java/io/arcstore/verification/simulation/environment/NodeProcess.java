@@ -40,6 +40,10 @@ public final class NodeProcess {
         this.disk = new SimulatedDisk(image, loop, random.fork(), network.environment.coverage());
         this.endpoint = endpointFactory.apply(
                 new NodePorts(loop, random.fork(), new PeerTransport(), disk.getLog(), disk.getStore(), restartMemory));
+        endpoint.getRollbackDetector().setRollbackListener(peerId -> {
+            throw new IllegalStateException(
+                    peerId + " takes " + nodeId + " for rolled back together with its restart memory");
+        });
     }
 
     public EventLoop getLoop() {

@@ -108,6 +108,17 @@ public final class SimulatedNode {
         diskNumber++;
     }
 
+    /** Kills the process, and returns an action that puts both the disk and the restart memory back, as a snapshot of the machine does. */
+    public Runnable killAndSnapshotMachine() {
+        kill();
+        DiskImage savedImage = image;
+        SimulatedRestartMemory savedMemory = restartMemory.copy();
+        return () -> {
+            restoreDisk(savedImage);
+            restartMemory = savedMemory.copy();
+        };
+    }
+
     /** Returns how often the data directory was replaced. */
     public int getDiskNumber() {
         return diskNumber;

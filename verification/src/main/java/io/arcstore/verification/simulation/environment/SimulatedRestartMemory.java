@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedRestartMemory implements RestartMemory {
     private @Nullable Watermark watermark;
 
+    SimulatedRestartMemory copy() {
+        SimulatedRestartMemory copy = new SimulatedRestartMemory();
+        copy.watermark = watermark;
+        return copy;
+    }
+
     @Override
     public @Nullable Watermark takeWatermark(String clusterId) {
         Watermark taken = watermark;
@@ -16,7 +22,7 @@ final class SimulatedRestartMemory implements RestartMemory {
     }
 
     @Override
-    public void writeWatermark(long nonce, long sequence, long durableSequence) {
-        watermark = new Watermark(nonce, sequence, durableSequence);
+    public void writeWatermark(Watermark newWatermark) {
+        watermark = newWatermark;
     }
 }

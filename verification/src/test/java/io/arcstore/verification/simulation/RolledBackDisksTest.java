@@ -1,0 +1,112 @@
+package io.arcstore.verification.simulation;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Request;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.DiskImage;
+import io.arcstore.verification.simulation.environment.Environment;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rolls back a majority of three nodes while the topology stays the same, so that no epoch shows it. */
+class RolledBackDisksTest {
+    private static final String PROFILE = "users/1/profile";
+
+    private final SimulatedCluster cluster =
+            SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(3, 1));
+
+    @BeforeEach
+    void writeOldValue() {
+        cluster.awaitHealthy();
+        putProfile("\"old\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void arcWhoseDisksAreAllBehindTheirWatermarksWaitsForAnOperator(boolean restartsAfterCopy) {
+        Map<SimulatedNode, DiskImage> oldDisks = new HashMap<>();
+        cluster.getNodes().forEach(node -> oldDisks.put(node, node.copyDisk()));
+        if (restartsAfterCopy) {
+            cluster.getNodes().forEach(SimulatedNode::kill);
+            cluster.getNodes().forEach(SimulatedNode::start);
+        }
+        putProfile("\"new\"");
+
+        cluster.getNodes().forEach(node -> node.restoreDisk(oldDisks.get(node)));
+        startAndAssertUnavailable();
+        cluster.getNodes().forEach(SimulatedNode::kill);
+        startAndAssertUnavailable();
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        startAndAssertUnavailable();
+
+        cluster.getNodeIds()
+                .forEach(nodeId -> cluster.getOperator().callNode(nodeId, new Request.DeclareNodesLost(List.of())));
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"old\"");
+        putProfile("\"accepted\"");
+        cluster.runFor(120 * SECOND);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"accepted\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoMachineSnapshotsYieldToTheNodeThatSawTheirLaterState(boolean rebootsAfterSnapshot) {
+        List<SimulatedNode> restoredNodes = List.of(cluster.getNode("n1"), cluster.getNode("n2"));
+        List<Runnable> restorations = restoredNodes.stream()
+                .map(SimulatedNode::killAndSnapshotMachine)
+                .toList();
+        if (rebootsAfterSnapshot) {
+            restoredNodes.forEach(SimulatedNode::cutPower);
+        }
+        restoredNodes.forEach(SimulatedNode::start);
+        cluster.awaitHealthy();
+        putProfile("\"new\"");
+        cluster.getNode("n3").setPaused(true);
+        restorations.forEach(Runnable::run);
+        Set<String> accusedNodeIds = new TreeSet<>();
+        for (SimulatedNode node : restoredNodes) {
+            node.start();
+            node.getProcess()
+                    .getEndpoint()
+                    .getRollbackDetector()
+                    .setRollbackListener(_ -> accusedNodeIds.add(node.getId()));
+        }
+        putProfile("\"forked\"");
+
+        cluster.getNode("n3").setPaused(false);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(accusedNodeIds).containsExactly("n1", "n2");
+        restoredNodes.forEach(node -> node.restoreDisk(DiskImage.EMPTY));
+        restoredNodes.forEach(SimulatedNode::start);
+        cluster.awaitHealthy();
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    private void putProfile(String json) {
+        SimulatedClient client = cluster.createClient();
+        client.setTimeout(30 * SECOND);
+        client.put(PROFILE, json).awaitValue();
+        cluster.runFor(SECOND);
+    }
+
+    private void startAndAssertUnavailable() {
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.runFor(20 * SECOND);
+        assertThat(cluster.createClient().get(PROFILE).awaitCompletion().findErrorCode())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+}
