@@ -54,6 +54,7 @@ Real processes that shared three cores of a machine with a load of up to twice i
 | 40 flips in 29 tables of 2 MB, one of three nodes | All restored. |
 | The same on a single node | 28 tables restored, one salvaged, and two arcs had a lost range. Eleven tables had two flips, which share a parity page in at least one of them in 43% of runs; the offsets were not recorded. |
 | The same without sidecars, one of three nodes | One salvage of 13 s, during an import of 20,000 documents that succeeded. |
+| One bit in a small level-0 table without its sidecar, a single node with 100,400 documents, `--accept-loss` | The 100 documents of that table were lost. Another 768 lay under the marks; they were saved, and `import` brought all back. |
 | `EIO` from btrfs in every file of the document store, stopped and running (`BadSectorIT`) | Nothing lost, no salvage. |
 | 0.2.0, this release, 0.2.0 with compactions, this release, on one directory | Every document, a sidecar for each table, and no sidecar without a table. |
 
