@@ -2,7 +2,6 @@ package io.arcstore.node;
 
 import io.arcstore.controller.ControllerHost;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.ActivityTimer;
@@ -156,7 +155,7 @@ public final class Node implements NodeEndpoint {
         resultEviction = new ResultEviction(context, replicas);
         snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
         backlogAdmission = new BacklogAdmission(context);
-        repair = new RepairService(context, replicas, snapshotReceiver);
+        repair = new RepairService(context, replicas, snapshotReceiver, ports.savedFiles());
         confirmer = new ReadConfirmer(context);
         ArcScanner scanner = new ArcScanner(context);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
@@ -178,6 +177,7 @@ public final class Node implements NodeEndpoint {
         StoredMetadata metadata = new StoredMetadata(ports.store());
         context.topology().load(metadata);
         replicas.load(metadata);
+        repair.saveDisconnectedWrites();
         if (getTopology() != null) {
             startRunning();
         }
@@ -226,6 +226,12 @@ public final class Node implements NodeEndpoint {
                         ErrorCode.INVALID_REQUEST,
                         "node " + context.nodeId()
                                 + " refuses the override, because a node with a later history of the cluster answers"));
+            case Request.DeclareNodesLost declare
+            when declare.acceptsLogLoss() && !repair.keepDisconnectedWrites() ->
+                responder.accept(Response.ErrorResponse.of(
+                        ErrorCode.UNAVAILABLE,
+                        "node " + context.nodeId()
+                                + " cannot save the readable writes of its damaged log; its server log has the cause"));
             case Request.DeclareNodesLost declare -> {
                 replicas.declareNodesLost(declare.nodeIds(), declare.acceptsLogLoss());
                 if (!declare.acceptsLogLoss() || !declare.nodeIds().isEmpty()) {
@@ -475,16 +481,6 @@ public final class Node implements NodeEndpoint {
         @Override
         public void onComparisonBegun(ArcStateMachine machine) {
             repair.onComparisonBegun(machine);
-        }
-
-        @Override
-        public void onSplitApplied(ArcStateMachine machine) {
-            repair.onSplitApplied(machine);
-        }
-
-        @Override
-        public void confirmSplit(ArcReplica leader, Split split, Consumer<Boolean> callback) {
-            repair.confirmSplit(leader, split, callback);
         }
     }
 }

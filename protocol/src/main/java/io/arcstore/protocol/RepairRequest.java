@@ -14,7 +14,7 @@ public sealed interface RepairRequest extends Request {
      * Asks for the {@link RepairResponse.IntervalContents} of ascending {@code intervals}, once the receiver knows that the entry
      * {@code minIndex} of the term {@code minTerm} is committed.
      *
-     * @param includesState whether the sender will also adopt the state of the receiver's state machine
+     * @param includesState is set only by release 0.2.0, and is refused
      */
     @Tag(1300)
     @Since(4)
@@ -36,7 +36,7 @@ public sealed interface RepairRequest extends Request {
             Position start,
             @Nullable Position end) implements RepairRequest {}
 
-    /** Is answered with {@link Response.Done} once the receiver has applied the entry {@code index}, and can read what {@code split} needs. */
+    /** A leader of release 0.2.0 sends it before it logs {@code split}. The answer is {@link Response.Done}. */
     @Tag(1303)
     @Since(4)
     record ConfirmSplit(long arcId, long index, long term, Split split) implements RepairRequest {}
@@ -45,4 +45,14 @@ public sealed interface RepairRequest extends Request {
     @Tag(1302)
     @Since(4)
     record ReportDivergence(long arcId, @Nullable Interval interval) implements RepairRequest {}
+
+    /** Makes the receiver's replica apply nothing until a snapshot replaces it. {@link Response.Done} follows once that is durable. */
+    @Tag(1304)
+    @Since(5)
+    record FreezeReplica(long arcId) implements RepairRequest {}
+
+    /** Makes the receiver append every document that it can read in {@code intervals} to its saved file {@code fileId}. */
+    @Tag(1305)
+    @Since(5)
+    record SaveIntervals(long arcId, long fileId, int keyPrefix, List<Interval> intervals) implements RepairRequest {}
 }

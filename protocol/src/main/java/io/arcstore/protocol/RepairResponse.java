@@ -2,6 +2,7 @@ package io.arcstore.protocol;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.SavedFile;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
@@ -44,4 +45,9 @@ public sealed interface RepairResponse extends Response {
     @Tag(1303)
     @Since(4)
     record Comparison(int mismatchCount, int unresolvedCount) implements RepairResponse {}
+
+    /** The files in which overrides have saved documents on one node. */
+    @Tag(1304)
+    @Since(5)
+    record SavedFileList(List<SavedFile> files) implements RepairResponse {}
 }

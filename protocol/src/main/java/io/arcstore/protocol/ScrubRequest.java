@@ -16,11 +16,21 @@ public sealed interface ScrubRequest extends Request {
     record CompareReplicas(long arcId) implements ScrubRequest {}
 
     /**
-     * Tries once to repair each damaged interval.
+     * Starts the rebuild of each damaged replica.
      *
-     * @param acceptsLoss whether the intervals of which no owner has an intact copy become empty
+     * @param acceptsLoss whether to salvage the arcs that no owner has intact, which empties the intervals without a current copy
      */
     @Tag(1312)
     @Since(4)
     record RepairDamage(boolean acceptsLoss) implements ScrubRequest {}
+
+    /** Asks what overrides have saved on the node. The answer is a {@link RepairResponse.SavedFileList}. */
+    @Tag(1313)
+    @Since(5)
+    record ListSavedFiles() implements ScrubRequest {}
+
+    /** Saves the documents of the arc that the node retains without a replica. It changes nothing in the store. */
+    @Tag(1314)
+    @Since(5)
+    record SaveRetainedRanges(long arcId) implements ScrubRequest {}
 }

@@ -257,6 +257,12 @@ public final class RaftNode {
         hasState = true;
     }
 
+    /** Reports a durable snapshot of the committed entry {@code index}, which the log holds. The acknowledged entries after it stay. */
+    public void resumeFromState(long index, long entryTerm, Membership membership) {
+        log.attachToState(index, entryTerm, membership);
+        hasState = true;
+    }
+
     /** Stores the commit index and, again, the entries after {@code appliedIndex}, so that older records can be deleted. */
     public void persistAfter(long appliedIndex) {
         persistence.submitAfter(appliedIndex);

@@ -15,6 +15,7 @@ import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.net.NodeLoop;
 import io.arcstore.server.net.NodeNetwork;
 import io.arcstore.storage.DataDirectory;
+import io.arcstore.storage.SavedDirectory;
 import io.arcstore.storage.SharedMemoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,7 +66,8 @@ final class NodeServer implements AutoCloseable {
                 network.getTransport(),
                 stores.log(),
                 stores.documents(),
-                restartMemory);
+                restartMemory,
+                new SavedDirectory(directory.getPath()));
         CompletableFuture<Node> recovery = new CompletableFuture<>();
         loop.execute(() -> recovery.complete(recoverNode(ports)));
         CompletableFuture.anyOf(termination, recovery).join();

@@ -5,6 +5,7 @@ import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Placement;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
@@ -12,6 +13,7 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.server.gateway.json.StatusSummary;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +42,7 @@ final class ClusterScrub {
     private final ArcstoreClient client;
     private final Set<Long> equalArcIds = ConcurrentHashMap.newKeySet();
     private final Map<Long, String> problemsByArcId = new ConcurrentHashMap<>();
+    private final Map<Long, String> salvageErrorsByArcId = new HashMap<>();
     private final Map<String, String> problemsByNodeId = new ConcurrentSkipListMap<>();
     private final AtomicInteger damagedFileCount = new AtomicInteger();
     private final AtomicInteger mismatchCount = new AtomicInteger();
@@ -71,7 +74,7 @@ final class ClusterScrub {
         while (true) {
             runOnEachNode(initial, this::repairDamage);
             if (acceptsLoss) {
-                emptiedArcIds.addAll(acceptLossOnOneNode());
+                emptiedArcIds.addAll(salvageArcs(initial));
             }
             ClusterStatus before = client.getStatus();
             runOnEachNode(before, nodeId -> compareLedArcs(before, nodeId));
@@ -84,6 +87,9 @@ final class ClusterScrub {
             Set<Long> unrepairableArcIds = findUnrepairableArcIds(status.nodes());
             List<String> problems = describePendingArcs(status, acceptsLoss ? Set.of() : unrepairableArcIds);
             if (problems.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+                if (acceptsLoss) {
+                    saveRetainedRanges(status);
+                }
                 return new Report(
                         equalArcIds.size(),
                         damagedFileCount.get(),
@@ -130,20 +136,46 @@ final class ClusterScrub {
         }
     }
 
-    /** A replica that is behind another one declines. The other owners repair from the node that accepts. Returns the ids of the arcs concerned. */
-    private Set<Long> acceptLossOnOneNode() {
-        for (NodeReport node : client.getStatus().nodes()) {
-            Set<Long> arcIds = findUnrepairableArcIds(List.of(node));
-            if (!arcIds.isEmpty()) {
-                String nodeId = node.member().id();
-                callStep(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
-                arcIds.removeAll(findUnrepairableArcIds(selectNode(client.getStatus(), nodeId)));
-                if (!arcIds.isEmpty()) {
-                    return arcIds;
+    /** A replica that is behind another one declines. Returns the ids of the arcs that were salvaged on nodes that emptied a range. */
+    private Set<Long> salvageArcs(ClusterStatus initial) {
+        Set<Long> emptiedArcIds = new TreeSet<>();
+        ClusterStatus status = client.getStatus();
+        for (NodeReport node : initial.nodes()) {
+            String nodeId = node.member().id();
+            List<NodeReport> before = selectNode(status, nodeId);
+            Set<Long> arcIds = findUnrepairableArcIds(before);
+            if (arcIds.isEmpty()) {
+                continue;
+            }
+            if (callStep(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true))
+                    instanceof Response.ErrorResponse error) {
+                arcIds.forEach(arcId -> salvageErrorsByArcId.put(arcId, error.message()));
+            }
+            status = client.getStatus();
+            List<NodeReport> after = selectNode(status, nodeId);
+            arcIds.removeAll(findUnrepairableArcIds(after));
+            if (sumCounter(after, "emptied_ranges") > sumCounter(before, "emptied_ranges")) {
+                emptiedArcIds.addAll(arcIds);
+            }
+        }
+        return emptiedArcIds;
+    }
+
+    /** An arc whose every replica is lost cannot continue, but the owners that skipped its split still have its documents. */
+    private void saveRetainedRanges(ClusterStatus status) {
+        for (Placement placement : status.topology().getPlacements()) {
+            long arcId = placement.arc().id();
+            if (equalArcIds.contains(arcId)) {
+                continue;
+            }
+            for (String nodeId : placement.getInvolvedNodes()) {
+                if (!problemsByNodeId.containsKey(nodeId)
+                        && callStep(nodeId, new ScrubRequest.SaveRetainedRanges(arcId))
+                                instanceof Response.ErrorResponse error) {
+                    problemsByNodeId.put(nodeId, "the retained ranges of node " + nodeId + ": " + error.message());
                 }
             }
         }
-        return Set.of();
     }
 
     private void compareLedArcs(ClusterStatus status, String nodeId) {
@@ -175,7 +207,9 @@ final class ClusterScrub {
         return status.topology().getPlacements().stream()
                 .map(row -> row.arc().id())
                 .filter(arcId -> !equalArcIds.contains(arcId) && !excludedArcIds.contains(arcId))
-                .map(arcId -> "arc " + arcId + ": " + problemsByArcId.getOrDefault(arcId, "it has no leader"))
+                .map(arcId -> "arc " + arcId + ": "
+                        + salvageErrorsByArcId.getOrDefault(
+                                arcId, problemsByArcId.getOrDefault(arcId, "it has no leader")))
                 .toList();
     }
 
@@ -216,15 +250,14 @@ final class ClusterScrub {
         return current.nodes().stream()
                 .mapToLong(node -> Math.max(
                         0,
-                        sumRepairedDocuments(List.of(node))
-                                - sumRepairedDocuments(
-                                        selectNode(initial, node.member().id()))))
+                        sumCounter(List.of(node), "repaired_documents")
+                                - sumCounter(selectNode(initial, node.member().id()), "repaired_documents")))
                 .sum();
     }
 
-    private static long sumRepairedDocuments(List<NodeReport> nodes) {
+    private static long sumCounter(List<NodeReport> nodes, String name) {
         return nodes.stream()
-                .mapToLong(node -> node.getCounters().getOrDefault("repaired_documents", 0L))
+                .mapToLong(node -> node.getCounters().getOrDefault(name, 0L))
                 .sum();
     }
 

@@ -79,13 +79,17 @@ public final class RecoverCommand extends AdminCommand {
                 .toList()
                 .forEach(call -> requireNotRefused(call.join()));
         waitForLeaders(client);
+        SavedFileReport saved = SavedFileReport.collectFiles(client);
         output.printResult(
-                json -> json.addStrings("lost_nodes", lostNodeIds).addLong("recovered_arc_count", leaderlessCount),
+                json -> saved.addFields(json)
+                        .addStrings("lost_nodes", lostNodeIds)
+                        .addLong("recovered_arc_count", leaderlessCount),
                 () -> "Recovered " + leaderlessCount + " arcs."
                         + (lostNodeIds.isEmpty()
                                 ? ""
                                 : " Next, run 'arcstore node remove " + String.join(" ", lostNodeIds)
-                                        + "' to rebuild their replicas."));
+                                        + "' to rebuild their replicas.")
+                        + saved.formatLines());
         return 0;
     }
 

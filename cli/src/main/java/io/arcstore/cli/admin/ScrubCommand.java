@@ -18,14 +18,16 @@ public final class ScrubCommand extends AdminCommand {
     @Option(
             names = "--accept-loss",
             description =
-                    "Make the key ranges of which no intact copy exists empty, so that their requests succeed again.")
+                    "Merge the replicas of each arc that no owner has intact. Key ranges without a current copy become empty, after the nodes have saved what they can read of them.")
     private boolean acceptsLoss;
 
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
         ClusterScrub.Report report = new ClusterScrub(client).runScrub(acceptsLoss);
+        SavedFileReport saved = acceptsLoss ? SavedFileReport.collectFiles(client) : new SavedFileReport(List.of());
         output.printResult(
-                json -> json.addBoolean("is_intact", report.isIntact())
+                json -> saved.addFields(json)
+                        .addBoolean("is_intact", report.isIntact())
                         .addLong("compared_arc_count", report.comparedArcCount())
                         .addLong("damaged_file_count", report.damagedFileCount())
                         .addLong("mismatch_count", report.mismatchCount())
@@ -33,7 +35,7 @@ public final class ScrubCommand extends AdminCommand {
                         .addStrings("emptied_arcs", formatIds(report.emptiedArcIds()))
                         .addStrings("unrepairable_arcs", formatIds(report.unrepairableArcIds()))
                         .addStrings("problems", report.problems()),
-                () -> formatReport(report));
+                () -> formatReport(report) + saved.formatLines());
         return report.isIntact() ? 0 : 1;
     }
 
@@ -47,12 +49,13 @@ public final class ScrubCommand extends AdminCommand {
                         report.repairedDocumentCount()));
         if (!report.emptiedArcIds().isEmpty()) {
             lines.add("The lost key ranges of arcs " + report.emptiedArcIds()
-                    + " are now empty. Only a backup can bring their documents back.");
+                    + " are now empty. Only saved files or a backup can bring their documents back.");
         }
         if (!report.unrepairableArcIds().isEmpty()) {
             lines.add(
-                    "Arcs " + report.unrepairableArcIds() + " have key ranges of which no intact copy exists, and whose"
-                            + " requests fail with DATA_DAMAGED. 'arcstore cluster scrub --accept-loss' makes them empty.");
+                    "Arcs " + report.unrepairableArcIds()
+                            + " are damaged, and no intact copy exists, so some requests fail with DATA_DAMAGED."
+                            + " 'arcstore cluster scrub --accept-loss' merges their replicas, and empties the key ranges without a current copy.");
         }
         report.problems().forEach(problem -> lines.add("Not verified: " + problem));
         if (report.isIntact()) {

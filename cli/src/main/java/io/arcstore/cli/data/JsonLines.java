@@ -1,13 +1,11 @@
 package io.arcstore.cli.data;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.json.JsonLineWriter;
 import io.arcstore.model.json.JsonReader;
-import io.arcstore.model.json.JsonWriter;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.Operation;
-import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** The format of import and export: one {@code {"coordinate", "document"}} object per line. */
@@ -19,25 +17,7 @@ final class JsonLines {
     }
 
     static void writeRecord(OutputStream stream, Document document) {
-        JsonWriter.writeObject(
-                stream,
-                writer -> writer.addString("coordinate", document.getPath())
-                        .addDocument("document", replaceLineBreaks(document.getJson())));
-        try {
-            stream.write('\n');
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
-    }
-
-    /** Replaces CR and LF with spaces, in place. In valid JSON they occur only between tokens. */
-    static byte[] replaceLineBreaks(byte[] json) {
-        for (int index = 0; index < json.length; index++) {
-            if (json[index] == '\n' || json[index] == '\r') {
-                json[index] = ' ';
-            }
-        }
-        return json;
+        JsonLineWriter.writeLine(stream, document.getPath(), "document", document.getJson());
     }
 
     private static Operation readRecord(JsonReader reader) {

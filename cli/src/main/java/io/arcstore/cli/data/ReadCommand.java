@@ -3,6 +3,7 @@ package io.arcstore.cli.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.json.JsonLineWriter;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.Page;
 import io.arcstore.routing.Subring;
@@ -92,7 +93,7 @@ public final class ReadCommand extends ClientCommand {
         for (SubringResult subring : page.subrings()) {
             for (Document document : subring.documents()) {
                 lines.add(document.getPath() + "\t" + document.getVersion() + "\t"
-                        + new String(JsonLines.replaceLineBreaks(document.getJson()), UTF_8));
+                        + new String(JsonLineWriter.replaceLineBreaks(document.getJson()), UTF_8));
             }
             if (subring.cursor() != null) {
                 lines.add("Subring '" + subring.path() + "' continues at cursor " + subring.cursor());

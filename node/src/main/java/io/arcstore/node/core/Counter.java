@@ -47,11 +47,10 @@ public enum Counter {
     SEALED_SCANS_SKIPPED,
     /** Times that a replica found new damage among its documents. */
     DAMAGE_DETECTIONS,
-    /** Key ranges that were replaced by the copy of another owner, or emptied by an operator. */
-    REPAIRED_RANGES,
+    /** Documents that damaged replicas have received from other owners. */
     REPAIRED_DOCUMENTS,
-    /** Times that a suspended replica adopted the state of another one. */
-    STATE_TRANSFERS,
+    /** Key ranges without a current copy that an operator has emptied. */
+    EMPTIED_RANGES,
     /** Completed reads of all files of the document store. */
     FILE_VERIFICATIONS,
     /** Completed comparisons of the replicas of a led arc. */

@@ -13,6 +13,7 @@ import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.Voter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The identity, the hard state and the entries of one replica. All of its records reach the shared log through here. */
@@ -28,6 +29,9 @@ public final class DurableReplica {
     final long recoveredCommitIndex;
 
     ReplicaState state;
+
+    /** The log addresses of the readable slices that recovery could not use, until they are saved. */
+    List<Long> disconnectedAddresses = List.of();
 
     /** The incarnation of the previous process, if this one has recovered all that it logged. */
     long predecessorId = ReplicaHistory.NO_INCARNATION;
@@ -75,6 +79,18 @@ public final class DurableReplica {
     /** Records that the log was replaced by a snapshot that is durable in the document store. */
     public void recordSnapshot() {
         sharedLog.appendRequired(new SnapshotInstalled(getId(), log.getEnd()));
+    }
+
+    public int countDisconnectedSlices() {
+        return hasLostEntries() ? disconnectedAddresses.size() : 0;
+    }
+
+    public LogSlice readDisconnectedSlice(int sliceIndex) {
+        return sharedLog.readSlice(disconnectedAddresses.get(sliceIndex));
+    }
+
+    public void releaseDisconnectedSlices() {
+        disconnectedAddresses = List.of();
     }
 
     public boolean hasLostEntries() {

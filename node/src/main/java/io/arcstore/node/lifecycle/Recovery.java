@@ -33,7 +33,12 @@ import java.util.function.LongFunction;
  */
 final class Recovery implements SharedLog.ReplayListener {
     /** {@code incarnationId} is {@link ReplicaHistory#NO_INCARNATION} unless the replica has all that its last incarnation logged. */
-    record RecoveredReplica(ReplicaDescriptor descriptor, ReplicaState state, RaftLog log, long incarnationId) {}
+    record RecoveredReplica(
+            ReplicaDescriptor descriptor,
+            ReplicaState state,
+            RaftLog log,
+            long incarnationId,
+            List<Long> disconnectedAddresses) {}
 
     private final Map<Long, LogPosition> storedPositions;
     private final LongFunction<LogSlice> sliceReader;
@@ -89,7 +94,11 @@ final class Recovery implements SharedLog.ReplayListener {
 
     private void replayEntries(ReplicaHistory history, LogSlice slice, long address) {
         version2Splits.observeSlice(history, slice);
+        if (history.storedPosition == null) {
+            history.unstoredAddresses.add(address);
+        }
         if (!history.replaySlice(slice)) {
+            history.disconnectedAddresses.add(address);
             return;
         }
         history.log.compactReplayed(history.getStartIndex(), history.storedPosition == null ? 0 : retainedBytesPerArc);
@@ -139,14 +148,19 @@ final class Recovery implements SharedLog.ReplayListener {
         if (start == null
                 || !(isStored || commitSplit(Objects.requireNonNull(history.descriptor.origin()), resolved))) {
             return new RecoveredReplica(
-                    history.descriptor, ReplicaState.EMPTY, history.createEmptyLog(), ReplicaHistory.NO_INCARNATION);
+                    history.descriptor,
+                    ReplicaState.EMPTY,
+                    history.createEmptyLog(),
+                    ReplicaHistory.NO_INCARNATION,
+                    history.unstoredAddresses);
         }
         history.alignLog(start);
         return new RecoveredReplica(
                 history.descriptor,
                 isStored ? ReplicaState.STORED : ReplicaState.AWAITING_SPLIT,
                 history.log,
-                history.getIntactIncarnationId());
+                history.getIntactIncarnationId(),
+                history.disconnectedAddresses);
     }
 
     /** Returns whether the parent holds the unapplied entry of {@code origin}, and if so marks that entry as committed. */

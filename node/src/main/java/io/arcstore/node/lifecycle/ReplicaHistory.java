@@ -7,6 +7,8 @@ import io.arcstore.node.wal.WalRecord.SplitOrigin;
 import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the records replayed so far say about one generation of a replica. */
@@ -18,8 +20,13 @@ final class ReplicaHistory {
     /** The applied entry of the state machine in the document store, if there is one. */
     final @Nullable LogPosition storedPosition;
 
-    ReplicaDescriptor descriptor;
+    /** The log addresses of the slices that follow a gap. */
+    final List<Long> disconnectedAddresses = new ArrayList<>();
 
+    /** Without a stored state machine, the log addresses of all slices. They are disconnected unless a split recreates that machine. */
+    final List<Long> unstoredAddresses = new ArrayList<>();
+
+    ReplicaDescriptor descriptor;
     private long incarnationId = NO_INCARNATION;
 
     /** The loss that an earlier recovery found. */

@@ -94,6 +94,7 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
             } else {
                 replica.predecessorId = recovered.incarnationId();
             }
+            replica.disconnectedAddresses = recovered.disconnectedAddresses();
             replicas.put(arcId, replica);
             lastGeneration =
                     Math.max(lastGeneration, recovered.descriptor().id().generation());
@@ -140,6 +141,11 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
                 arcId, origin, isFirstApplication ? parent.getIncarnationId() : host.createIncarnationId(), childLog);
     }
 
+    /** Returns the replicas in every state. */
+    public List<DurableReplica> listReplicas() {
+        return List.copyOf(replicas.values());
+    }
+
     /** Ends a replica whose state the caller has deleted from the store. */
     public void destroyReplica(long arcId) {
         getReplica(arcId).state = ReplicaState.DESTROYING;
@@ -177,7 +183,8 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
             long appliedIndex = getAppliedIndex(replica);
             unloadedBytes += appliedIndex == NO_STATE ? 0 : replica.getLog().getUnloadedBytes(appliedIndex);
         }
-        if (unloadedBytes > maxEntryBytes) {
+        if (unloadedBytes > maxEntryBytes
+                || replicas.values().stream().anyMatch(replica -> replica.countDisconnectedSlices() > 0)) {
             return false;
         }
         replicas.values().stream()

@@ -4,6 +4,7 @@ import io.arcstore.protocol.Scheduler;
 import io.arcstore.storage.api.DocumentStore;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.SavedFiles;
 import java.util.random.RandomGenerator;
 
 /** The host of a node. {@code random} must differ between starts, because it supplies the replica incarnation ids. */
@@ -13,4 +14,5 @@ public record NodePorts(
         Transport transport,
         LogStore log,
         DocumentStore store,
-        RestartMemory restartMemory) {}
+        RestartMemory restartMemory,
+        SavedFiles savedFiles) {}

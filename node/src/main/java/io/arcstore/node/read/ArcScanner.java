@@ -55,7 +55,6 @@ public final class ArcScanner {
             Consumer<List<ScanResult>> onResults) {
         if (root == null) {
             createScan(
-                            machine,
                             scans,
                             EXPORT_LIMIT,
                             caller,
@@ -67,7 +66,7 @@ public final class ArcScanner {
         }
         List<ScanResult> cached = context.store().scanCache(machine.getKeyspace(), root.getRootHash(), scans);
         if (cached == null) {
-            createScan(machine, scans, limit, caller, onResults, createRootRead(machine, root, scans))
+            createScan(scans, limit, caller, onResults, createRootRead(machine, root, scans))
                     .start(memory.getSmallBytes());
         } else if (limit.maxBytes() < ScanLimit.FULL_REPLY.maxBytes()
                 && ScanExecutor.sumReplyBytes(cached) > limit.maxBytes()) {
@@ -106,20 +105,12 @@ public final class ArcScanner {
     }
 
     private BoundedScan createScan(
-            ArcStateMachine machine,
             List<Scan> scans,
             ScanLimit limit,
             BoundedScan.Caller caller,
             Consumer<List<ScanResult>> onResults,
             BoundedScan.StoreRead storeRead) {
-        BoundedScan.StoreRead checkedRead = (runLimit, callback) -> {
-            if (machine.getDamage().isStoreBehind()) {
-                callback.accept(Optional.empty());
-            } else {
-                storeRead.readStore(runLimit, callback);
-            }
-        };
-        return new BoundedScan(memory, scans, limit, checkedRead, caller, onResults);
+        return new BoundedScan(memory, scans, limit, storeRead, caller, onResults);
     }
 
     private BoundedScan.StoreRead createRootRead(ArcStateMachine machine, Position root, List<Scan> scans) {

@@ -8,10 +8,8 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.core.NodeContext;
-import io.arcstore.node.repair.SplitSnapshots.SplitSnapshot;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
-import io.arcstore.node.snapshot.SnapshotHeader;
 import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
@@ -33,7 +31,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the intact parts of a replica to a damaged one. An answer without an interval says that this node cannot supply it, which
+ * Tells a damaged replica whether this one is intact, and serves its intact parts to a salvage. An answer without an interval says that this node cannot supply it, which
  * can prove a loss. A node that may be able to supply it later refuses instead.
  */
 final class IntervalSource {
@@ -46,18 +44,13 @@ final class IntervalSource {
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final SnapshotReceiver snapshotReceiver;
-    private final SplitSnapshots splitSnapshots;
+
     private int readCount;
 
-    IntervalSource(
-            NodeContext context,
-            ReplicaRegistry replicas,
-            SnapshotReceiver snapshotReceiver,
-            SplitSnapshots splitSnapshots) {
+    IntervalSource(NodeContext context, ReplicaRegistry replicas, SnapshotReceiver snapshotReceiver) {
         this.context = context;
         this.replicas = replicas;
         this.snapshotReceiver = snapshotReceiver;
-        this.splitSnapshots = splitSnapshots;
     }
 
     void onRequest(ReadIntervals request, Consumer<Response> responder) {
@@ -65,8 +58,10 @@ final class IntervalSource {
         if (replica == null || replica.findMachine() == null) {
             Placement placement = context.topology().get().findPlacement(request.arcId());
             responder.accept(
-                    placement == null || replicas.isOccupiedByOther(placement.arc())
-                            ? createRefusal(request, "has not applied the split that created")
+                    placement == null
+                                    || replicas.isOccupiedByOther(placement.arc())
+                                    || (replica != null && replica.findOccupiedArc() != null)
+                            ? createRefusal(request, "awaits a split or a snapshot of")
                             : createEmptyContents());
             return;
         }
@@ -80,7 +75,6 @@ final class IntervalSource {
     private static boolean canServe(ArcReplica replica, ReadIntervals request) {
         ArcStateMachine machine = replica.findMachine();
         return machine != null
-                && !machine.getDamage().hasDivergedState()
                 && (machine.getDamage().isSuspended()
                                 ? replica.getRaft().getLog().getCommitIndex()
                                 : machine.getAppliedIndex())
@@ -88,42 +82,20 @@ final class IntervalSource {
     }
 
     private void answerRequest(ArcReplica replica, ReadIntervals request, Consumer<Response> responder) {
-        SplitSnapshot split =
-                request.includesState() ? splitSnapshots.findSnapshot(request.arcId(), request.minIndex()) : null;
-        if (!canServe(replica, request)) {
-            responder.accept(
-                    snapshotReceiver.isReceiving(request.arcId())
-                            ? createEmptyContents()
-                            : createRefusal(request, "is behind in"));
-        } else if (readCount >= MAX_CONCURRENT_READS) {
+        ArcStateMachine machine = replica.findMachine();
+        if (machine == null || machine.getDamage().isRebuilding()) {
+            responder.accept(createRefusal(request, "is replacing its replica of"));
+        } else if (request.includesState()) {
+            responder.accept(createRefusal(request, "sends only whole snapshots of"));
+        } else if (!canServe(replica, request)) {
+            boolean needsSnapshot = snapshotReceiver.isReceiving(request.arcId())
+                    || (machine.getDamage().isSuspended() && (replica.isOverloaded() || replica.isOverEntryBudget()));
+            responder.accept(needsSnapshot ? createEmptyContents() : createRefusal(request, "is behind in"));
+        } else if (readCount >= MAX_CONCURRENT_READS && !request.intervals().isEmpty()) {
             responder.accept(createRefusal(request, "is serving other repairs than that of"));
-        } else if (split != null) {
-            readSplitSnapshot(split, replica.getIntegrity() == Integrity.INTACT, request, responder);
         } else {
             readIntervals(replica, request, responder);
         }
-    }
-
-    /** After a salvage the snapshot is unreadable, and the reply has only the state. */
-    private void readSplitSnapshot(
-            SplitSnapshot split, boolean isIntact, ReadIntervals request, Consumer<Response> responder) {
-        ArcState state = split.state();
-        List<Interval> requested =
-                IntervalSet.copyOf(request.intervals()).intersect(state.getIntervalWithNewChildren());
-        ContentReader reader = new ContentReader(state.arc().extent().getKeyPrefix(), ScanLimit.FULL_REPLY.stopBytes());
-        readCount++;
-        split.documents()
-                .read(DamagedDataException.catchIn(view -> reader.readIntervals(view, requested) == null), _ -> {
-                    readCount--;
-                    responder.accept(new IntervalContents(
-                            state.appliedIndex(),
-                            state.appliedTerm(),
-                            isIntact,
-                            split.encodedState(),
-                            reader.intervals,
-                            reader.documents,
-                            null));
-                });
     }
 
     private void readIntervals(ArcReplica replica, ReadIntervals request, Consumer<Response> responder) {
@@ -131,22 +103,17 @@ final class IntervalSource {
         ArcState state = machine.getState();
         Extent extent = state.arc().extent();
         IntervalSet requested = IntervalSet.copyOf(request.intervals());
-        if (!request.includesState()) {
-            if (!request.intervals().stream().allMatch(extent.interval()::encloses)) {
-                responder.accept(createRefusal(request, "has split"));
-                return;
-            }
-            UnappliedWrites.collectIntervals(machine, replica.getRaft().getLog(), request.minIndex())
-                    .toList()
-                    .forEach(requested::remove);
+        if (!request.intervals().stream().allMatch(extent.interval()::encloses)) {
+            responder.accept(createRefusal(request, "has split"));
+            return;
         }
-        byte[] encodedState = request.includesState() ? SnapshotHeader.encodeMachine(machine) : new byte[0];
+        UnappliedWrites.collectIntervals(machine, replica.getRaft().getLog(), request.minIndex())
+                .toList()
+                .forEach(requested::remove);
+
         boolean isIntact = replica.getIntegrity() == Integrity.INTACT;
-        ContentReader reader = new ContentReader(
-                extent.getKeyPrefix(),
-                request.includesState()
-                        ? ScanLimit.FULL_REPLY.stopBytes()
-                        : context.options().snapshotChunkBytes());
+        ContentReader reader =
+                new ContentReader(extent.getKeyPrefix(), context.options().snapshotChunkBytes());
         readCount++;
         context.store()
                 .readSnapshot(
@@ -156,7 +123,7 @@ final class IntervalSource {
                                     state.appliedIndex(),
                                     state.appliedTerm(),
                                     isIntact,
-                                    encodedState,
+                                    new byte[0],
                                     reader.intervals,
                                     reader.documents,
                                     continuation);

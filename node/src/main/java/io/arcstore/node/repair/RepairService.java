@@ -1,8 +1,9 @@
 package io.arcstore.node.repair;
 
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
-import io.arcstore.model.Split;
+import io.arcstore.model.Placement;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
@@ -11,6 +12,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.storage.api.SavedFiles;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.function.Consumer;
 
@@ -21,29 +23,35 @@ public final class RepairService {
     private final IntervalSource intervalSource;
     private final ChecksumSource checksumSource;
     private final DamageRepairer repairer;
-    private final StateTransfer stateTransfer;
+    private final DocumentSaver saver;
     private final Scrubber scrubber;
-    private final SplitBarrier splitBarrier;
-    private final SplitSnapshots splitSnapshots;
+    private final DisconnectedWrites disconnectedWrites;
 
-    public RepairService(NodeContext context, ReplicaRegistry replicas, SnapshotReceiver snapshotReceiver) {
+    public RepairService(
+            NodeContext context, ReplicaRegistry replicas, SnapshotReceiver snapshotReceiver, SavedFiles savedFiles) {
         this.context = context;
         this.replicas = replicas;
-        this.splitSnapshots = new SplitSnapshots(context);
-        this.intervalSource = new IntervalSource(context, replicas, snapshotReceiver, splitSnapshots);
+        this.intervalSource = new IntervalSource(context, replicas, snapshotReceiver);
         this.checksumSource = new ChecksumSource(context, replicas);
-        this.repairer = new DamageRepairer(context, replicas);
-        this.stateTransfer = new StateTransfer(context, replicas, snapshotReceiver);
+        this.saver = new DocumentSaver(context.store(), savedFiles);
+        OwnerCalls owners =
+                new OwnerCalls(context.nodeId(), context.calls(), context.peers(), context.topology(), replicas);
+        this.repairer = new DamageRepairer(
+                context.scheduler(),
+                replicas,
+                new DamageDetector(context.store(), context.counters(), replicas),
+                owners,
+                snapshotReceiver,
+                new ArcSalvage(context.store(), context.counters(), context.topology(), owners, saver));
         this.scrubber = new Scrubber(context, replicas);
-        this.splitBarrier = new SplitBarrier(context, replicas);
+        this.disconnectedWrites = new DisconnectedWrites(replicas, savedFiles, context.scheduler());
     }
 
     public void runMaintenance() {
         repairer.runMaintenance();
-        stateTransfer.runMaintenance();
+        disconnectedWrites.runMaintenance();
         scrubber.runMaintenance();
         checksumSource.releaseIdleCaptures();
-        splitSnapshots.releaseExpiredSnapshots();
     }
 
     /** {@code machine} has just applied a {@code BeginComparison}. */
@@ -51,19 +59,23 @@ public final class RepairService {
         checksumSource.captureState(machine);
     }
 
-    public void onSplitApplied(ArcStateMachine machine) {
-        splitSnapshots.captureSplit(machine);
+    /** Saves the readable writes that the recovery of a damaged log could not use. */
+    public void saveDisconnectedWrites() {
+        disconnectedWrites.saveWrites(/* isPermanent= */ false);
     }
 
-    public void confirmSplit(ArcReplica leader, Split split, Consumer<Boolean> callback) {
-        splitBarrier.confirmMajority(leader, split, callback);
+    /** Makes those writes permanent before a log loss is accepted, and returns whether that has succeeded. */
+    public boolean keepDisconnectedWrites() {
+        return disconnectedWrites.saveWrites(/* isPermanent= */ true);
     }
 
     public void onPeerRequest(RepairRequest request, Consumer<Response> responder) {
         switch (request) {
             case RepairRequest.ReadIntervals read -> intervalSource.onRequest(read, responder);
             case RepairRequest.ComputeChecksum compute -> checksumSource.onRequest(compute, responder);
-            case RepairRequest.ConfirmSplit confirm -> splitBarrier.onRequest(confirm, responder);
+            case RepairRequest.ConfirmSplit _ -> responder.accept(new Response.Done());
+            case RepairRequest.FreezeReplica freeze -> freezeReplica(freeze.arcId(), responder);
+            case RepairRequest.SaveIntervals save -> saver.saveIntervals(save, responder);
             case RepairRequest.ReportDivergence report -> {
                 markDivergence(report);
                 responder.accept(new Response.Done());
@@ -77,9 +89,37 @@ public final class RepairService {
             case ScrubRequest.VerifyFiles _ -> scrubber.verifyFiles(bytesPerSecond, responder);
             case ScrubRequest.CompareReplicas compare ->
                 scrubber.compareReplicas(compare.arcId(), bytesPerSecond, responder);
-            case ScrubRequest.RepairDamage repair ->
-                repairer.requestPass(repair.acceptsLoss(), () -> responder.accept(new Response.Done()));
+            case ScrubRequest.RepairDamage repair -> repairer.requestPass(repair.acceptsLoss(), responder);
+            case ScrubRequest.ListSavedFiles _ -> saver.listFiles(responder);
+            case ScrubRequest.SaveRetainedRanges save -> saveRetainedRanges(save.arcId(), responder);
         }
+    }
+
+    private void saveRetainedRanges(long arcId, Consumer<Response> responder) {
+        Placement placement = context.topology().get().findPlacement(arcId);
+        if (placement == null) {
+            responder.accept(Response.ErrorResponse.of(
+                    ErrorCode.UNAVAILABLE, "the topology of node " + context.nodeId() + " has no arc " + arcId));
+            return;
+        }
+        Extent extent = placement.arc().extent();
+        saver.saveIntervals(
+                new RepairRequest.SaveIntervals(
+                        arcId,
+                        context.scheduler().getWallClockMillis(),
+                        extent.getKeyPrefix(),
+                        replicas.getRetainedRanges().listIntervals(extent)),
+                responder);
+    }
+
+    private void freezeReplica(long arcId, Consumer<Response> responder) {
+        ArcReplica replica = replicas.find(arcId);
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (replica != null && machine != null) {
+            machine.storeFrozen(true);
+            replica.restartApplier();
+        }
+        context.store().flush(() -> responder.accept(new Response.Done()));
     }
 
     private void markDivergence(RepairRequest.ReportDivergence report) {
@@ -90,9 +130,8 @@ public final class RepairService {
         }
         Extent extent = machine.getArc().extent();
         Interval interval = report.interval();
-        splitSnapshots.releaseAllSnapshots();
         if (interval == null) {
-            machine.getDamage().markStateDiverged();
+            machine.getDamage().setFrozen(true);
         } else if (extent.interval().overlaps(interval)) {
             context.store()
                     .add(

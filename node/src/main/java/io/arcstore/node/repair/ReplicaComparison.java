@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -34,6 +35,8 @@ final class ReplicaComparison {
 
     /** Below the timeout after which the owners release their snapshots. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long APPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final NodeContext context;
     private final ArcState state;
@@ -52,7 +55,18 @@ final class ReplicaComparison {
     /** {@code leader} must be able to propose. {@code callback} gets a {@link RepairResponse.Comparison} or a refusal. */
     static void startComparison(
             NodeContext context, ArcReplica leader, long bytesPerSecond, Consumer<Response> callback) {
+        AtomicBoolean isPending = new AtomicBoolean(true);
+        // A damaged leader can send no snapshot, so it may keep its term without a follower that could commit the
+        // entry.
+        context.scheduler().schedule(APPLY_TIMEOUT_NANOS, () -> {
+            if (isPending.getAndSet(false)) {
+                callback.accept(Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "its leader applies no entry"));
+            }
+        });
         leader.propose(ENTRY_KEY, new Command.BeginComparison(), outcome -> {
+            if (!isPending.getAndSet(false)) {
+                return;
+            }
             if (outcome instanceof Outcome.Refused refused) {
                 callback.accept(Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, refused.message()));
                 return;
@@ -94,7 +108,7 @@ final class ReplicaComparison {
                 state.appliedTerm(),
                 start,
                 checksums.isEmpty() ? null : checksums.getFirst().end());
-        context.calls().call(ownerIds.get(checksums.size()), request, IntervalRepair.CALL_TIMEOUT_NANOS, response -> {
+        context.calls().call(ownerIds.get(checksums.size()), request, OwnerCalls.TIMEOUT_NANOS, response -> {
             if (response instanceof Checksum checksum) {
                 checksums.add(checksum);
                 collectChecksums(start, checksums, onCollected);
@@ -121,6 +135,6 @@ final class ReplicaComparison {
             return;
         }
         Request report = new RepairRequest.ReportDivergence(state.arc().id(), interval);
-        minorityIds.forEach(nodeId -> context.calls().call(nodeId, report, IntervalRepair.CALL_TIMEOUT_NANOS, _ -> {}));
+        minorityIds.forEach(nodeId -> context.calls().call(nodeId, report, OwnerCalls.TIMEOUT_NANOS, _ -> {}));
     }
 }

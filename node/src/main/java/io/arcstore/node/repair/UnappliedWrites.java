@@ -1,6 +1,5 @@
 package io.arcstore.node.repair;
 
-import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
@@ -22,43 +21,38 @@ final class UnappliedWrites {
     /** {@code log} must hold the entries up to {@code lastIndex}. */
     static IntervalSet collectIntervals(ArcStateMachine machine, RaftLog log, long lastIndex) {
         IntervalSet written = new IntervalSet();
-        if (lastIndex <= machine.getAppliedIndex()) {
-            return written;
-        }
-        Interval extent = machine.getArc().extent().interval();
-        Consumer<List<Mutation>> collector = mutations -> mutations.stream()
-                .filter(mutation -> mutation.kind() != Mutation.Kind.CHECK)
-                .forEach(mutation -> written.add(mutation.getInterval().intersect(extent)));
-        Transactions open = machine.getTransactions();
-        if (open.coordinated() != null) {
-            open.coordinated().getMutations().forEach(collector);
-        }
-        if (open.prepared() != null) {
-            open.prepared().effects().forEach(collector);
-        }
-        for (long index = machine.getAppliedIndex() + 1; index <= lastIndex; index++) {
-            byte[] command = log.getEntry(index).command();
-            if (command.length > 0) {
-                listWrites(Command.CODEC.decode(command)).forEach(collector);
-            }
+        if (lastIndex > machine.getAppliedIndex()) {
+            forEachWrite(
+                    machine,
+                    log,
+                    lastIndex,
+                    mutations -> mutations.stream()
+                            .filter(mutation -> mutation.kind() != Mutation.Kind.CHECK)
+                            .forEach(mutation -> written.add(mutation.getInterval())));
         }
         return written;
     }
 
-    /** Returns the index of the first committed split that is not applied, or else the commit index. */
-    static long findTransferIndex(ArcStateMachine machine, RaftLog log) {
-        for (long index = machine.getAppliedIndex() + 1; index < log.getCommitIndex(); index++) {
-            Entry entry = log.getEntry(index);
-            if (entry.command().length > 0 && Command.CODEC.decode(entry.command()) instanceof Command.SplitArc) {
-                return index;
-            }
+    /** Visits the writes of the open transactions, and those of the unapplied entries up to {@code lastIndex}. */
+    static void forEachWrite(ArcStateMachine machine, RaftLog log, long lastIndex, Consumer<List<Mutation>> visitor) {
+        Transactions open = machine.getTransactions();
+        if (open.coordinated() != null) {
+            open.coordinated().getMutations().forEach(visitor);
         }
-        return log.getCommitIndex();
+        if (open.prepared() != null) {
+            open.prepared().effects().forEach(visitor);
+        }
+        for (long index = machine.getAppliedIndex() + 1; index <= lastIndex; index++) {
+            listWrites(log.getEntry(index)).forEach(visitor);
+        }
     }
 
     /** The decision and the finish of a transaction write only what its beginning and its preparation name. */
-    private static List<List<Mutation>> listWrites(Command command) {
-        return switch (command) {
+    static List<List<Mutation>> listWrites(Entry entry) {
+        if (entry.command().length == 0) {
+            return List.of();
+        }
+        return switch (Command.CODEC.decode(entry.command())) {
             case Command.ApplyWrite apply -> List.of(apply.write().mutations());
             case Command.BeginTransaction begin ->
                 begin.writes().stream().map(Request.Write::mutations).toList();

@@ -57,8 +57,7 @@ final class Applier {
     void applyCommitted() {
         while (!isWaiting
                 && isAttached()
-                && !machine.getDamage().hasDivergedState()
-                && !machine.getDamage().isStoreBehind()
+                && !machine.getDamage().isStopped()
                 && machine.getAppliedIndex() < replica.getRaft().getLog().getCommitIndex()) {
             if (store.isOverCapacity(getStoreShare())) {
                 isWaiting = true;
@@ -237,7 +236,7 @@ final class Applier {
 
         Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet);
         if (outcome != null) {
-            machine.getDamage().setSuspended(false);
+            machine.getDamage().setNextEntryUnreadable(false);
             replica.onApplied(decoded.entry(), decoded.command(), outcome);
         }
         return outcome != null;
@@ -259,6 +258,6 @@ final class Applier {
     }
 
     private boolean isAttached() {
-        return machine.equals(replica.findMachine());
+        return replica.isCurrentApplier(this);
     }
 }

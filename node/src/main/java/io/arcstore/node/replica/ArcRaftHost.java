@@ -70,7 +70,7 @@ final class ArcRaftHost implements RaftHost {
     @Override
     public boolean canLead() {
         NodeHealth health = context.peers().getOwnHealth();
-        return !health.isStopping() && !health.isDiskStalled();
+        return !health.isStopping() && !health.isDiskStalled() && !replica.isRebuilding();
     }
 
     @Override

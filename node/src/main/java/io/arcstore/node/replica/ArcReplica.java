@@ -10,6 +10,7 @@ import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.lifecycle.DurableReplica;
+import io.arcstore.node.lifecycle.ReplicaLifecycle;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
@@ -20,7 +21,6 @@ import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.raft.Entry;
-import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.raft.RaftNode;
 import io.arcstore.raft.TargetConfiguration;
@@ -42,7 +42,6 @@ public final class ArcReplica {
     private static final long MAX_UNAPPLIED_BYTES = 24 << 20;
 
     private static final int MAX_WAITERS = 4096;
-    private static final long SPLIT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SUSPENSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final long arcId;
@@ -70,9 +69,7 @@ public final class ArcReplica {
 
     private boolean wasEstablishedLeader;
     private boolean isPlacementOperationProposed;
-    private boolean isConfirmingSplit;
     private boolean isOverEntryBudget;
-    private boolean isAwaitingFlush;
     private boolean isClosed;
     private long readCount;
     boolean isDirty;
@@ -132,11 +129,6 @@ public final class ArcReplica {
     public boolean isOverloaded() {
         return waiters.getCount() >= MAX_WAITERS
                 || (applier != null && applier.countLoggedBacklogBytes() > MAX_UNAPPLIED_BYTES);
-    }
-
-    /** Returns whether writes that read documents must wait, because one of them could suspend a replica just before a split. */
-    public boolean isConfirmingSplit() {
-        return isConfirmingSplit;
     }
 
     /** Returns whether {@link WriteBudgets} refused the last entries from the leader. */
@@ -227,17 +219,20 @@ public final class ArcReplica {
             return !isClosed && state.appliedIndex() >= minSnapshotIndex;
         }
         observeCommit(state.appliedIndex(), state.appliedTerm());
+        if (getIntegrity() != Integrity.INTACT) {
+            return state.appliedIndex() >= machine.getAppliedIndex();
+        }
         // Entries that are committed but not applied may include a split, whose child arcs have acknowledged entries
         // here.
         return state.appliedIndex() > raft.getLog().getCommitIndex() && isAppliedOrSuspended();
     }
 
     /**
-     * Deletes the state, to make room for a snapshot. No acknowledged write depends on this copy: the snapshot's last
-     * entry is committed and is not in this log, so a majority without this replica holds it and all before it.
+     * Deletes the state and the documents that a snapshot replaces. If there are any, that snapshot must be complete.
      */
     public void beginSnapshot(ArcState state) {
         discardState();
+        replicas.getRetainedRanges().deleteReplaced(state.arc().extent());
         installingArc = state.arc();
         receivedUsage = Usage.ZERO;
         minSnapshotIndex = state.appliedIndex();
@@ -251,8 +246,9 @@ public final class ArcReplica {
     /** Deletes the documents of a snapshot that will not be completed. */
     public void abortSnapshot() {
         if (installingMachine != null) {
-            installingMachine.delete();
-        } else if (installingArc != null) {
+            installingMachine.deleteState();
+        }
+        if (installingArc != null) {
             ArcStateMachine.deleteDocuments(context.store(), installingArc);
         }
         installingMachine = null;
@@ -273,50 +269,42 @@ public final class ArcReplica {
         installingMachine = null;
         machine = restored;
         applier = createApplier(restored);
-        raft.restore(state.appliedIndex(), state.appliedTerm(), state.membership());
-        durable.recordSnapshot();
+        if (raft.getLog().getTerm(state.appliedIndex()) == state.appliedTerm()) {
+            raft.resumeFromState(state.appliedIndex(), state.appliedTerm(), state.membership());
+        } else {
+            raft.restore(state.appliedIndex(), state.appliedTerm(), state.membership());
+            durable.recordSnapshot();
+        }
         markDirty();
     }
 
-    /** Continues from {@code successor}, the state at a committed entry of this log, whose documents are in the open batch. */
-    public void replaceMachine(ArcStateMachine successor) {
-        long previousIndex = Objects.requireNonNull(machine).getAppliedIndex();
-        machine.replaceWith(successor);
-        machine = successor;
-        applier = createApplier(successor);
-        awaitStore(successor);
-        long index = successor.getAppliedIndex();
-        if (index > previousIndex && !successor.getState().listNewChildStates().isEmpty()) {
-            startChildArcs(successor, decodeCommand(index, raft.getLog().getEntry(index)));
+    /** Abandons the entries whose documents are being loaded, so that a stopped machine keeps its applied index. */
+    public void restartApplier() {
+        applier = createApplier(Objects.requireNonNull(machine));
+        markDirty();
+    }
+
+    boolean isCurrentApplier(Applier candidate) {
+        return candidate.equals(applier);
+    }
+
+    /** Returns the index after which a restart needs the entries, or {@link ReplicaLifecycle#NO_STATE} if it needs none. */
+    long getRestartIndex() {
+        if (machine != null) {
+            return machine.getAppliedIndex();
         }
-        proposals.onApplied(successor.getAppliedIndex(), RaftLog.UNKNOWN_TERM, new Outcome.Completed());
-        replicas.getEnvironment().onReplicaChanged(this);
+        return installingArc != null && raft.getLog().getTerm(minSnapshotIndex) == minSnapshotTerm
+                ? minSnapshotIndex
+                : ReplicaLifecycle.NO_STATE;
     }
 
-    /** Keeps {@code adopted} from reading the store until that has written the open batch. */
-    void awaitStore(ArcStateMachine adopted) {
-        adopted.getDamage().setStoreBehind(true);
-        // Deferred, because it submits the batch, to which the child arcs are still to be added.
-        context.scheduler()
-                .defer(() -> context.store().runAfterWrites(() -> {
-                    adopted.getDamage().setStoreBehind(false);
-                    markDirty();
-                }));
-    }
-
-    /** Drops messages until the store is durable. No restart could replay an adopted split, so its child arcs must acknowledge nothing before. */
-    void awaitFlush() {
-        isAwaitingFlush = true;
-        context.scheduler()
-                .defer(() -> context.store().flush(() -> {
-                    isAwaitingFlush = false;
-                    markDirty();
-                }));
+    boolean isRebuilding() {
+        return machine != null && machine.getDamage().isRebuilding();
     }
 
     /** Takes note that the next entries of {@code suspended} read a damaged document, and runs {@code retry} later. */
     void suspendApplying(ArcStateMachine suspended, Runnable retry) {
-        suspended.getDamage().setSuspended(true);
+        suspended.getDamage().setNextEntryUnreadable(true);
         context.scheduler().schedule(SUSPENSION_RETRY_NANOS, retry);
     }
 
@@ -335,9 +323,6 @@ public final class ArcReplica {
     }
 
     void onMessage(String senderId, RaftMessage message) {
-        if (isAwaitingFlush) {
-            return;
-        }
         if (!(message instanceof RaftMessage.Append append)
                 || append.entries().isEmpty()
                 || admitEntries(append.entries())) {
@@ -417,7 +402,6 @@ public final class ArcReplica {
             // A restart must replay the split before anything else, because the child arcs will acknowledge entries.
             raft.persistAfter(raft.getLog().getLastIndex());
             replicas.addChildArcs(this, applied, childArcs, split.leader());
-            replicas.getEnvironment().onSplitApplied(applied);
         }
     }
 
@@ -441,7 +425,8 @@ public final class ArcReplica {
     private void discardState() {
         abortSnapshot();
         if (machine != null) {
-            machine.delete();
+            machine.deleteState();
+            replicas.getRetainedRanges().retainRange(machine.getArc().extent(), durable.getMinEpoch());
         }
         machine = null;
         applier = null;
@@ -481,24 +466,10 @@ public final class ArcReplica {
                     _ -> isPlacementOperationProposed = false);
         } else if (split != null && split.epoch() > current.getArc().splitEpoch()) {
             isPlacementOperationProposed = true;
-            isConfirmingSplit = true;
-            replicas.getEnvironment().confirmSplit(this, split, isConfirmed -> proposeSplit(split, isConfirmed));
-        }
-    }
-
-    private void proposeSplit(Split split, boolean isConfirmed) {
-        isConfirmingSplit = false;
-        markDirty();
-        if (isConfirmed && canChangePlacement()) {
             propose(
                     Entry.ALL_KEYS,
                     new Command.SplitArc(split, raft.getSelf()),
                     _ -> isPlacementOperationProposed = false);
-        } else {
-            context.scheduler().schedule(isConfirmed ? 0 : SPLIT_RETRY_NANOS, () -> {
-                isPlacementOperationProposed = false;
-                markDirty();
-            });
         }
     }
 

@@ -1,9 +1,7 @@
 package io.arcstore.node.replica;
 
-import io.arcstore.model.Split;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.raft.RaftHost;
-import java.util.function.Consumer;
 
 /** What a replica needs from the other parts of its node. */
 public interface ReplicaEnvironment {
@@ -18,10 +16,4 @@ public interface ReplicaEnvironment {
 
     /** Reports that {@code machine} has just applied the entry at which the replicas of its arc are compared. */
     void onComparisonBegun(ArcStateMachine machine);
-
-    /** {@code machine} has just split, and its child arcs have applied nothing. */
-    void onSplitApplied(ArcStateMachine machine);
-
-    /** Tells {@code callback}, later and exactly once, whether a majority of the owners can apply {@code split} next. */
-    void confirmSplit(ArcReplica leader, Split split, Consumer<Boolean> callback);
 }

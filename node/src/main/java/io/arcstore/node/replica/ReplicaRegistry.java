@@ -9,17 +9,16 @@ import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.lifecycle.DurableReplica;
 import io.arcstore.node.lifecycle.ReplicaLifecycle;
+import io.arcstore.node.lifecycle.RetainedRanges;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.Keyspace;
-import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.wal.Checkpointer;
 import io.arcstore.node.wal.SharedLog;
 import io.arcstore.node.wal.WalRecord.SplitOrigin;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage;
-import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftMessage;
@@ -53,6 +52,7 @@ public final class ReplicaRegistry {
     private final Long2ObjectLinkedOpenHashMap<ArcReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
     private final Deque<ArcReplica> dirtyReplicas = new ArrayDeque<>();
     private final ReplicaLifecycle lifecycle;
+    private final RetainedRanges retainedRanges;
     private final DeferredTask tickTask;
     private final WriteBudgets writeBudgets;
     private List<ArcReplica> tickingReplicas = new ArrayList<>();
@@ -67,6 +67,7 @@ public final class ReplicaRegistry {
         this.writeBudgets = new WriteBudgets(context, replicas.values());
         this.lifecycle = new ReplicaLifecycle(
                 context.log(), new LifecycleHost(), context.options().memory().retainedLogBytes());
+        this.retainedRanges = new RetainedRanges(context.nodeId(), context.store());
         this.tickTask = new DeferredTask(context.scheduler(), TICK_NANOS, this::tick);
     }
 
@@ -97,10 +98,7 @@ public final class ReplicaRegistry {
                         case UNKNOWN -> "is not known to be current, so each must be admitted again";
                     });
         }
-        for (byte[] value : metadata.getValues(MetadataKind.PARTIAL_SNAPSHOT)) {
-            Arc arc = Codec.of(Arc.class).decode(value);
-            ArcStateMachine.deleteDocuments(context.store(), arc);
-        }
+        retainedRanges.loadRanges(metadata);
     }
 
     /** Starts a replica on a state that is durable in the store. */
@@ -114,6 +112,22 @@ public final class ReplicaRegistry {
 
     public @Nullable ArcReplica find(long arcId) {
         return replicas.get(arcId);
+    }
+
+    /** Returns also the replicas that are not open. */
+    public List<DurableReplica> listDurableReplicas() {
+        return lifecycle.listReplicas();
+    }
+
+    public RetainedRanges getRetainedRanges() {
+        return retainedRanges;
+    }
+
+    /** Returns whether a snapshot for {@code replica} would replace documents of this node. */
+    public boolean hasDocuments(ArcReplica replica) {
+        Placement placement = replica.findPlacement();
+        return replica.findMachine() != null
+                || (placement != null && retainedRanges.overlaps(placement.arc().extent()));
     }
 
     public WriteBudgets getWriteBudgets() {
@@ -234,6 +248,7 @@ public final class ReplicaRegistry {
     /** Deletes replicas that are no longer placed here. */
     public void runMaintenance() {
         deleteUnplacedReplicas();
+        retainedRanges.deleteUnplaced(context.topology().get());
         lifecycle.runMaintenance(
                 context.getNanos(),
                 replica -> isUnplaced(
@@ -300,10 +315,6 @@ public final class ReplicaRegistry {
             SplitOrigin origin = new SplitOrigin(parent.getArcId(), getPosition(childArc));
             ArcReplica child = addReplica(lifecycle.openChild(childArc.arc().id(), origin), machine);
             child.getRaft().assumeLeader(leader);
-            if (parentMachine.getDamage().isStoreBehind()) {
-                child.awaitStore(machine);
-                child.awaitFlush();
-            }
         }
     }
 
@@ -368,8 +379,7 @@ public final class ReplicaRegistry {
     private final class LifecycleHost implements ReplicaLifecycle.Host {
         @Override
         public long getAppliedIndex(long arcId) {
-            ArcStateMachine machine = replicas.get(arcId).findMachine();
-            return machine == null ? ReplicaLifecycle.NO_STATE : machine.getAppliedIndex();
+            return replicas.get(arcId).getRestartIndex();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.arcstore.node.replica;
 
+import io.arcstore.model.Arc;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
@@ -33,6 +34,13 @@ final class StateMachineLoader {
         metadata.getValues(MetadataKind.ARC_STATE).forEach(loader::loadState);
         metadata.scanWriteResults(loader::loadResults);
         loader.finishResults();
+        for (byte[] value : metadata.getValues(MetadataKind.FROZEN_REPLICA)) {
+            ArcStateMachine machine =
+                    loader.machines.get(Codec.of(Arc.class).decode(value).id());
+            if (machine != null) {
+                machine.getDamage().setFrozen(true);
+            }
+        }
         return loader.machines;
     }
 

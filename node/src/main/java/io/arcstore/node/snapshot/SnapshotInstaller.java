@@ -7,6 +7,7 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Integrity;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.wire.Codec;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The documents collect in an import, which a crash discards. The old state stays, since the source may fail or be damaged.
- *   <li>The old state is deleted and a marker is stored. A replica without a state has done that at the first chunk.
+ *   <li>The old state is deleted and a marker is stored. A replica without documents has done that at the first chunk.
  *   <li>A flush makes the marker durable. From here on a restart finds it, and deletes the documents of the arc.
  *   <li>The import is committed. Then one batch stores the new state and deletes the marker.
  *   <li>A second flush makes that durable, and only then does the replica accept entries.
@@ -64,7 +65,13 @@ final class SnapshotInstaller {
         if (!canInstall(replica, machine)) {
             return null;
         }
-        boolean keepsOldState = replica.findMachine() != null;
+        ArcStateMachine oldMachine = replica.findMachine();
+        if (oldMachine != null && replica.getIntegrity() != Integrity.INTACT) {
+            oldMachine.getDamage().setRebuilding(true);
+            replica.restartApplier();
+        }
+        boolean keepsOldState = oldMachine != null
+                || replicas.getRetainedRanges().overlaps(machine.getArc().extent());
         if (!keepsOldState) {
             reserveExtent(replica, machine);
         }
@@ -75,6 +82,11 @@ final class SnapshotInstaller {
         context.counters().increment(Counter.SNAPSHOTS_ABORTED);
         installation.documents().abort();
         installation.replica().abortSnapshot();
+        ArcStateMachine oldMachine = installation.replica().findMachine();
+        if (oldMachine != null) {
+            oldMachine.getDamage().setRebuilding(false);
+            installation.replica().markDirty();
+        }
     }
 
     /** Takes over a snapshot whose documents are all in its import. */

@@ -9,6 +9,7 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.snapshot.SnapshotInstaller.Installation;
+import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import java.util.LinkedHashMap;
@@ -205,6 +206,9 @@ public final class SnapshotReceiver {
                 documents.stream().mapToLong(StoredDocument::getByteCount).sum();
         transfer.replica.addReceivedUsage(new Usage(documents.size(), byteCount));
         context.counters().add(Counter.MIGRATED_BYTES_IN, byteCount);
+        if (transfer.replica.getIntegrity() != Integrity.INTACT) {
+            context.counters().add(Counter.REPAIRED_DOCUMENTS, documents.size());
+        }
         transfer.isUrgent = chunk.isUrgent();
         throttle.recordChunk(
                 byteCount,

@@ -88,7 +88,7 @@ public final class SnapshotSender {
         }
         Destination destination = new Destination(request.arcId(), peerId);
         Transfer transfer = transfers.get(destination);
-        if (request.maxBytes() == 0) {
+        if (request.maxBytes() == 0 || (replica != null && replica.getIntegrity() != Integrity.INTACT)) {
             if (transfer != null && transfer.id == request.transferId()) {
                 transfers.remove(destination);
                 transfer.close();

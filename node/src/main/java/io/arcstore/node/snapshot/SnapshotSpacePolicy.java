@@ -41,7 +41,7 @@ final class SnapshotSpacePolicy {
         DiskSpace space = context.log().getDiskSpace();
         return replica.getArcId() == Arc.CONTROLLER_ID
                 || !space.isFull()
-                || (replica.findMachine() != null && !isAnotherInProgress && !space.isCompacting());
+                || (replicas.hasDocuments(replica) && !isAnotherInProgress && !space.isCompacting());
     }
 
     /** Returns by how many bytes a snapshot of {@code byteCount} enlarges the node. The controller's arc counts as none. */
@@ -58,7 +58,7 @@ final class SnapshotSpacePolicy {
                 .mapToLong(
                         replica -> context.store().getUsage(replica.getArcId()).byteCount())
                 .sum();
-        return receiver.findMachine() == null
+        return !replicas.hasDocuments(receiver)
                 ? !space.isFull() && storedBytes + totalGrowthBytes <= space.capacityBytes()
                 : !space.isCritical() && storedBytes + totalGrowthBytes <= MAX_CATCH_UP_SHARE * space.capacityBytes();
     }

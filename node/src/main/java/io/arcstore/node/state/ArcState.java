@@ -1,7 +1,6 @@
 package io.arcstore.node.state;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.Interval;
 import io.arcstore.raft.Membership;
 import java.util.List;
 
@@ -45,13 +44,5 @@ public record ArcState(
                         List.of(),
                         transactions))
                 .toList();
-    }
-
-    /** Returns the interval of the arc and of {@link #listNewChildStates}. */
-    public Interval getIntervalWithNewChildren() {
-        List<ArcState> children = listNewChildStates();
-        Arc lastArc = children.isEmpty() ? arc : children.getLast().arc();
-        return new Interval(
-                arc.extent().interval().start(), lastArc.extent().interval().end());
     }
 }

@@ -4,7 +4,6 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Fence;
-import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
 import io.arcstore.model.StoredDocument;
@@ -273,26 +272,23 @@ public final class ArcStateMachine {
         scheduleStore();
     }
 
-    /** Deletes the state and the documents of the arc from the store. The object is not used afterwards. */
-    public void delete() {
-        deleteState();
-        deleteDocuments(store, arc);
+    /** Freezes or unfreezes the replica, also for later processes once the store is flushed. */
+    public void storeFrozen(boolean isFrozen) {
+        damage.setFrozen(isFrozen);
+        byte[] key = MetadataKind.FROZEN_REPLICA.createKey(arc.id(), 0);
+        store.add(
+                isFrozen
+                        ? new StoreOperation.PutMetadata(
+                                key, Codec.of(Arc.class).encode(arc))
+                        : new StoreOperation.DeleteMetadata(key),
+                0);
     }
 
-    /** Stores {@code successor}, a later state of the arc, instead of this one. It deletes the documents of the splits that it skips. */
-    public void replaceWith(ArcStateMachine successor) {
-        deleteState();
-        Interval splitOff = new Interval(
-                successor.getState().getIntervalWithNewChildren().end(),
-                arc.extent().interval().end());
-        if (!splitOff.isEmpty()) {
-            store.add(new StoreOperation.DeleteInterval(arc.id(), keyspace.keyPrefix(), splitOff), 0);
-        }
-        successor.register(store.getUsage(arc.id()));
-    }
-
-    private void deleteState() {
+    /** Deletes the state of the arc from the store, but not its documents. The object is not used afterwards. */
+    public void deleteState() {
         isDeleted = true;
+        storeFrozen(false);
+        store.add(new StoreOperation.UntrackUsage(arc.id()), 0);
         results.deleteChunks(store, arc.id(), Long.MAX_VALUE);
         store.add(new StoreOperation.DeleteMetadata(MetadataKind.ARC_STATE.createKey(arc.id(), 0)), 0);
     }
@@ -327,7 +323,6 @@ public final class ArcStateMachine {
                 workingSet.onDelete(effect.getInterval());
             }
             writeSample.add(position);
-            damage.recordEffect(effect);
         }
         counters.add(Counter.APPLIED_WRITES, arc.id() == Arc.CONTROLLER_ID ? 0 : effects.size());
     }

@@ -87,6 +87,22 @@ public final class MutationEvaluator {
         return new Evaluation(effects, null);
     }
 
+    /** Evaluates writes whose conditions held when they were prepared. It skips the patch of a document that is lost since. */
+    Evaluation evaluateDecidedWrites(List<List<Mutation>> writes, Extent extent) {
+        for (List<Mutation> mutations : writes) {
+            effects.add(new ArrayList<>());
+            for (Mutation mutation : mutations) {
+                Position position = mutation.position();
+                if (mutation.kind() != Mutation.Kind.PATCH
+                        || (extent.contains(position) && getDocument(position).version() != Mutation.ABSENT)) {
+                    evaluateMutation(
+                            new Mutation(mutation.kind(), position, mutation.json(), Mutation.ANY_VERSION), extent);
+                }
+            }
+        }
+        return new Evaluation(effects, null);
+    }
+
     private void evaluateMutation(Mutation mutation, Extent extent) {
         if (extent.contains(mutation.position())) {
             checkCondition(mutation);

@@ -224,7 +224,8 @@ final class TransactionRules {
     private List<List<Mutation>> resolvePatches(Prepared prepared, WorkingSet workingSet) {
         return prepared.hasPatch()
                 ? workingSet
-                        .evaluateWrites(prepared.effects(), machine.getArc().extent())
+                        .evaluateDecidedWrites(
+                                prepared.effects(), machine.getArc().extent())
                         .effects()
                 : prepared.effects();
     }

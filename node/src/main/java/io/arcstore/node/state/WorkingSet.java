@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +57,9 @@ public final class WorkingSet {
     private @Nullable DeferredWrites deferredWrites;
     private @Nullable Evaluation offLoopEvaluation;
 
-    private record DeferredWrites(List<List<Mutation>> writes, Extent extent) {}
+    private record DeferredWrites(List<List<Mutation>> writes, Function<MutationEvaluator, Evaluation> evaluation) {}
 
-    static boolean readsDocument(Mutation mutation) {
+    public static boolean readsDocument(Mutation mutation) {
         return mutation.kind() == Mutation.Kind.PATCH || mutation.expectedVersion() != Mutation.ANY_VERSION;
     }
 
@@ -132,9 +133,9 @@ public final class WorkingSet {
                 store,
                 keyspace,
                 deferred.writes().stream().flatMap(List::stream).map(Mutation::position),
-                view -> offLoopEvaluation = new MutationEvaluator(
-                                position -> Document.of(view.findDocument(keyspace.keyPrefix(), position)), _ -> true)
-                        .evaluateWrites(deferred.writes(), deferred.extent()),
+                view -> offLoopEvaluation = deferred.evaluation()
+                        .apply(new MutationEvaluator(
+                                position -> Document.of(view.findDocument(keyspace.keyPrefix(), position)), _ -> true)),
                 callback);
     }
 
@@ -144,13 +145,22 @@ public final class WorkingSet {
      * @throws DocumentNotLoadedException if that exceeds the limits of this object
      */
     Evaluation evaluateWrites(List<List<Mutation>> writes, Extent extent) {
+        return runEvaluation(writes, evaluator -> evaluator.evaluateWrites(writes, extent));
+    }
+
+    /** Like {@link #evaluateWrites}, with {@link MutationEvaluator#evaluateDecidedWrites}. */
+    Evaluation evaluateDecidedWrites(List<List<Mutation>> writes, Extent extent) {
+        return runEvaluation(writes, evaluator -> evaluator.evaluateDecidedWrites(writes, extent));
+    }
+
+    private Evaluation runEvaluation(List<List<Mutation>> writes, Function<MutationEvaluator, Evaluation> evaluation) {
         if (offLoopEvaluation != null) {
             return offLoopEvaluation;
         }
         try {
-            return new MutationEvaluator(this::getDocument, this::chargeMerge).evaluateWrites(writes, extent);
+            return evaluation.apply(new MutationEvaluator(this::getDocument, this::chargeMerge));
         } catch (DocumentNotLoadedException notLoaded) {
-            deferredWrites = new DeferredWrites(writes, extent);
+            deferredWrites = new DeferredWrites(writes, evaluation);
             throw notLoaded;
         }
     }

@@ -9,8 +9,10 @@ public enum MetadataKind {
     ARC_STATE(2),
     /** Results of writes, by the highest log index among them. */
     WRITE_RESULTS(3),
-    /** The descriptor of a snapshot whose documents are only partly stored. */
-    PARTIAL_SNAPSHOT(4);
+    /** The descriptor of a snapshot whose documents are only partly stored or, with a negative id, of a retained range. */
+    PARTIAL_SNAPSHOT(4),
+    /** The descriptor of a replica that a salvage has frozen. */
+    FROZEN_REPLICA(5);
 
     final byte prefix;
 

@@ -306,7 +306,6 @@ public final class WriteService {
                     || machine.isBlocked(write)
                     || write.arcEpoch() > arc.getEpoch()
                     || (isFencePending && arc.fence().isClosed())
-                    || (replica.isConfirmingSplit() && WriteResolver.readsDocuments(write))
                     || (write.isCrossArc() && (isFencePending || isSplitPending || groups.isProposing(replica)));
         }
 

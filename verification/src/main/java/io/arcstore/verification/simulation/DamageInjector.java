@@ -9,6 +9,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -24,8 +25,9 @@ import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
-/** Makes intervals unreadable, and starts scrubs. It damages a position only while that is intact on every other node. */
+/** Makes intervals unreadable, as damage beyond parity does, and starts scrubs. It damages a position only while that is intact on every other node. */
 final class DamageInjector {
     private static final long SCRUB_TIMEOUT_NANOS = 10 * SECOND;
 
@@ -35,7 +37,7 @@ final class DamageInjector {
     private final RandomSource random;
     private final SimulatedClient client;
     private final long maxIntervalNanos;
-    private boolean isLimitedToMinority;
+    private boolean isLimitedToMinority = true;
     private boolean isStopped;
 
     DamageInjector(SimulatedCluster cluster, RandomSource random) {
@@ -53,8 +55,9 @@ final class DamageInjector {
 
     void checkNoLoss() {
         Coverage coverage = cluster.getEnvironment().coverage();
-        if (coverage.getCount("read_data_damaged") + coverage.getCount("write_data_damaged") > 0) {
-            throw new AssertionError("a request ended with DATA_DAMAGED, although every position had an intact copy");
+        if (isLimitedToMinority
+                && coverage.getCount("read_data_damaged") + coverage.getCount("write_data_damaged") > 0) {
+            throw new AssertionError("a request ended with DATA_DAMAGED, although only one node was damaged");
         }
     }
 
@@ -72,6 +75,38 @@ final class DamageInjector {
         isStopped = true;
         cluster.getNodes()
                 .forEach(node -> node.getProcess().getDisk().getStore().verifyFiles(Long.MAX_VALUE, _ -> {}));
+    }
+
+    /**
+     * Acts as the operator for the arcs that no owner has whole. Returns whether that has emptied a range, which takes owners that
+     * are behind the retained log or a split. A history cannot express that, so no read may follow.
+     */
+    boolean salvageArcs() {
+        if (isLimitedToMinority) {
+            return false;
+        }
+        cluster.waitUntil("no replica is damaged", () -> {
+            cluster.runFor(SECOND);
+            for (SimulatedNode node : cluster.getNodes()) {
+                if (hasReplica(node, integrity -> integrity == Integrity.UNREPAIRABLE)) {
+                    cluster.getEnvironment().coverage().increment("salvages");
+                    cluster.getOperator()
+                            .callNode(node.getId(), new ScrubRequest.RepairDamage(/* acceptsLoss= */ true))
+                            .awaitCompletion();
+                }
+            }
+            return cluster.getNodes().stream()
+                    .noneMatch(node -> hasReplica(node, integrity -> integrity != Integrity.INTACT));
+        });
+        return cluster.getNodes().stream()
+                .flatMap(node -> node.getProcess().getStatus().counters().stream())
+                .anyMatch(counter -> counter.name().equals("emptied_ranges") && counter.value() > 0);
+    }
+
+    private boolean hasReplica(SimulatedNode node, Predicate<Integrity> condition) {
+        return cluster.getInspector().listReplicas(node.getId()).stream()
+                .map(ArcReplica::getIntegrity)
+                .anyMatch(condition);
     }
 
     private void runStep(SimulatedNode node) {

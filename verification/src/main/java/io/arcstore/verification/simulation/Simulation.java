@@ -80,8 +80,12 @@ public final class Simulation {
                                     + config.options());
             Simulation simulation = new Simulation(environment, config, random, seed);
             simulation.runLoad();
-            simulation.demandProgress();
-            simulation.checkResult();
+            if (simulation.damage.salvageArcs()) {
+                simulation.checkAcceptedLoss();
+            } else {
+                simulation.demandProgress();
+                simulation.checkResult();
+            }
         } catch (AssertionError | RuntimeException | StackOverflowError thrown) {
             failure = thrown;
         }
@@ -157,6 +161,14 @@ public final class Simulation {
             cluster.runFor(SETTLE_NANOS);
         }
         checker.awaitConvergence();
+    }
+
+    private void checkAcceptedLoss() {
+        cluster.getEnvironment().coverage().increment("accepted_losses");
+        cluster.awaitHealthy();
+        cluster.getOperator().awaitResume();
+        checker.awaitIdle();
+        checker.checkHistory();
     }
 
     private void checkResult() {

@@ -34,7 +34,13 @@ public final class ClusterChecker {
         cluster.getNetwork().addObserver(new TopologyMonitor(cluster)::observeMessage);
         DurabilityMonitor durabilityMonitor = new DurabilityMonitor(cluster);
         cluster.getNetwork().addObserver(durabilityMonitor::observeMessage);
-        cluster.getNetwork().setTopologyObserver(durabilityMonitor::observeTopology);
+        DeletionMonitor deletionMonitor = new DeletionMonitor(cluster);
+        cluster.getNetwork().addObserver(deletionMonitor::observeMessage);
+        cluster.getNetwork().setBatchObserver(deletionMonitor::observeBatch);
+        cluster.getNetwork().setTopologyObserver((nodeId, topology) -> {
+            durabilityMonitor.observeTopology(nodeId, topology);
+            deletionMonitor.observeTopology(nodeId, topology);
+        });
         WriteMonitor writeMonitor = new WriteMonitor(cluster);
         cluster.getNetwork().addCallObserver(writeMonitor::observeCall);
         writeMonitor.pollFences();

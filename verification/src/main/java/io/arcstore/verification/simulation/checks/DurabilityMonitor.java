@@ -69,12 +69,8 @@ final class DurabilityMonitor {
     private void observeConsensus(String nodeId, ArcReplica replica, RaftMessage message) {
         Promise promise = getPromise(nodeId, replica.getArcId());
         RaftLog log = replica.getRaft().getLog();
-        // A damaged parent that is repaired past an unreplayed split cannot recreate its children. They must report the
-        // loss.
-        boolean hasDamage = cluster.getEnvironment().coverage().getCount("fault_damaged_interval") > 0;
-        long reportedIndex = hasDamage || promise.index < promise.snapshotIndex
-                ? log.getLostEnd().index()
-                : 0;
+        long reportedIndex =
+                promise.index < promise.snapshotIndex ? log.getLostEnd().index() : 0;
         if (Math.max(log.getLastIndex(), reportedIndex) < promise.index) {
             throw new AssertionError(nodeId + " has lost the acknowledged entry " + promise.index + " of arc "
                     + replica.getArcId() + "; its log ends at " + log.getLastIndex());

@@ -6,6 +6,7 @@ import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Codec;
+import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +35,13 @@ public final class Network {
     private final List<Consumer<Envelope>> observers = new ArrayList<>();
     private Function<Request, Consumer<Response>> callObserver = _ -> _ -> {};
     private BiConsumer<String, Topology> topologyObserver = (_, _) -> {};
+    BatchObserver batchObserver = (_, _, _) -> {};
+
+    /** Sees each batch that a node writes to its document store, and the documents before it. */
+    public interface BatchObserver {
+        void observeBatch(String nodeId, DocumentTable documents, List<StoreOperation> batch);
+    }
+
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
 
     public Network(Environment environment) {
@@ -54,6 +62,10 @@ public final class Network {
     /** Calls {@code observer} with a node id and each topology that the node loads or adopts. */
     public void setTopologyObserver(BiConsumer<String, Topology> observer) {
         topologyObserver = observer;
+    }
+
+    public void setBatchObserver(BatchObserver observer) {
+        batchObserver = observer;
     }
 
     void reportTopology(String nodeId, @Nullable Topology topology) {

@@ -7,6 +7,7 @@ import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.SavedFiles;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -31,6 +32,7 @@ public final class NodeProcess {
             String nodeId,
             DiskImage image,
             RestartMemory restartMemory,
+            SavedFiles savedFiles,
             Network network,
             RandomSource random,
             Function<NodePorts, Node> endpointFactory) {
@@ -38,8 +40,10 @@ public final class NodeProcess {
         this.network = network;
         this.loop = new EventLoop(nodeId, network.environment.events(), random.fork());
         this.disk = new SimulatedDisk(image, loop, random.fork(), network.environment.coverage());
-        this.endpoint = endpointFactory.apply(
-                new NodePorts(loop, random.fork(), new PeerTransport(), disk.getLog(), disk.getStore(), restartMemory));
+        disk.getStore().batchObserver =
+                (documents, batch) -> network.batchObserver.observeBatch(nodeId, documents, batch);
+        this.endpoint = endpointFactory.apply(new NodePorts(
+                loop, random.fork(), new PeerTransport(), disk.getLog(), disk.getStore(), restartMemory, savedFiles));
         endpoint.getRollbackDetector().setRollbackListener(peerId -> {
             throw new IllegalStateException(
                     peerId + " takes " + nodeId + " for rolled back together with its restart memory");

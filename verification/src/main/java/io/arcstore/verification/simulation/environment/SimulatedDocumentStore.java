@@ -49,6 +49,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
     private final List<Integer> importIndexes = new ArrayList<>();
     private final List<Integer> salvageIndexes = new ArrayList<>();
     private final List<MarkDamaged> latentDamage;
+    BiConsumer<DocumentTable, List<StoreOperation>> batchObserver = (_, _) -> {};
     private int visibleIndex;
     private int durableIndex;
     private int openSnapshotCount;
@@ -70,6 +71,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
     @Override
     public void write(List<StoreOperation> batch, Runnable onWritten) {
         DocumentTable documents = getDocuments();
+        batchObserver.accept(documents, batch);
         long documentBytes = 0;
         for (StoreOperation operation : batch) {
             documents = documents.apply(operation);

@@ -14,6 +14,7 @@ public final class SimulatedNode {
     private final Network network;
     private final RandomSource random;
     private final Function<NodePorts, Node> endpointFactory;
+    private final SimulatedSavedFiles savedFiles = new SimulatedSavedFiles();
     private DiskImage image = DiskImage.EMPTY;
     private SimulatedRestartMemory restartMemory = new SimulatedRestartMemory();
     private @Nullable NodeProcess process;
@@ -38,6 +39,10 @@ public final class SimulatedNode {
         startListener = listener;
     }
 
+    public SimulatedSavedFiles getSavedFiles() {
+        return savedFiles;
+    }
+
     public boolean isRunning() {
         return process != null;
     }
@@ -55,7 +60,7 @@ public final class SimulatedNode {
         if (process == null) {
             recordEvent("start");
             isPoweredOn = true;
-            process = new NodeProcess(id, image, restartMemory, network, random, endpointFactory);
+            process = new NodeProcess(id, image, restartMemory, savedFiles, network, random, endpointFactory);
             process.getDisk().setFull(isDiskFull);
             network.environment.coverage().add("starts_on_full_disks", isDiskFull ? 1 : 0);
             process.getLoop().execute(process::startEndpoint);

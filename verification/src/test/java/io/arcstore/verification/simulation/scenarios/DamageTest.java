@@ -3,17 +3,18 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
-import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.routing.Page;
@@ -21,6 +22,7 @@ import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.SimulatedDocumentStore;
 import java.util.ArrayList;
@@ -47,15 +49,127 @@ class DamageTest extends Scenario {
     }
 
     @Test
-    void replicasThatAreAllDamagedAtDifferentPositionsLoseNothing() {
+    void salvageOfReplicasThatAreAllDamagedAtDifferentPositionsLosesNothing() {
         damageOrders("n1", 0, 6);
         damageOrders("n2", 3, 9);
         damageOrders("n3", 0, 3);
         damageOrders("n3", 6, 9);
 
+        acceptLoss("n1");
+        awaitRepair();
+
+        assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
+        assertThat(sumCounters("emptied_ranges")).isZero();
+    }
+
+    @Test
+    void salvageCopiesAnIntervalThatExceedsOneReply() {
+        client.setPadding(() -> 1 << 16);
+        IntStream.range(0, 4)
+                .forEach(
+                        index -> client.put(getOrder(index), createValue(index)).awaitValue());
+        cluster.runFor(2 * SECOND);
+        checker.awaitIdle();
+        damageOrders("n1", 0, 5);
+        damageOrders("n2", 0, 5);
+        damageOrders("n3", 7, 8);
+
+        acceptLoss("n1");
+        awaitRepair();
+
+        assertThat(sumCounters("emptied_ranges")).isZero();
+    }
+
+    @Test
+    void twoDamagedReplicasAreRebuiltFromTheThird() {
+        damageOrders("n1", 0, 6);
+        damageOrders("n2", 3, 9);
+
         assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
         awaitRepair();
-        assertThat(sumCounters("snapshots_installed")).isZero();
+
+        assertThat(sumCounters("snapshots_installed")).isEqualTo(2);
+    }
+
+    @Test
+    void rebuiltReplicaKeepsTheEntriesThatItAcknowledgedAfterTheSnapshot() {
+        cluster.getNode("n3").kill();
+        damageOrders("n2", 0, 1);
+        MessageHold chunks = holdMessagesTo("n2", PeerMessage.SnapshotChunk.class);
+        patchOrders(0, 1, 2).awaitValue();
+        awaitHeldMessage(chunks);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        cluster.runFor(SECOND / 10);
+        holdEntries();
+
+        chunks.release();
+        cluster.waitUntil("n2 is rebuilt", () -> getCounter("n2", "snapshots_installed") > 0);
+
+        assertThat(inspector.findReplica("n2", ARC_ID).getRaft().getLog().getEnd())
+                .isEqualTo(
+                        inspector.findReplica("n1", ARC_ID).getRaft().getLog().getEnd());
+    }
+
+    @Test
+    void acceptedLossSavesTheDocumentsOfAnOwnerThatIsBehindTheRetainedLog() {
+        leaveOrdersOnlyOnALaggingOwner();
+        assertThatThrownBy(this::compareReplicas).hasMessageContaining("applies no entry");
+
+        acceptLoss("n1");
+
+        assertThat(listSavedValues("n3")).isEqualTo(listValues(3, 6));
+        deleteLostOrders();
+    }
+
+    @Test
+    void lossIsNotAcceptedUntilEveryOwnerHasSavedItsDocuments() {
+        leaveOrdersOnlyOnALaggingOwner();
+        cluster.getNode("n3").getSavedFiles().setFailing(true);
+
+        assertThatThrownBy(() -> acceptLoss("n1")).hasMessageContaining("no space left");
+        assertThat(sumCounters("emptied_ranges")).isZero();
+
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+        acceptLoss("n1");
+        deleteLostOrders();
+    }
+
+    @Test
+    void acceptedLossSavesARetainedRange() {
+        stopFlushedNode("n3");
+        exceedRetainedLog();
+        splitBefore(ORDERS);
+        damageOrders("n1", 3, 6);
+        damageOrders("n2", 3, 6);
+        cluster.getNode("n3").start();
+        cluster.runFor(5 * SECOND);
+        damageOrders("n3", 0, 1);
+        stopFlushedNode("n3");
+        cluster.getNode("n3").start();
+        cluster.runFor(5 * SECOND);
+
+        acceptLoss("n1");
+
+        assertThat(listSavedValues("n3")).isEqualTo(listValues(3, 6));
+        deleteLostOrders();
+    }
+
+    @Test
+    void otherOwnersStayFrozenAcrossARestartUntilTheyHaveTheSalvagedReplica() {
+        OWNERS.forEach(nodeId -> damageOrders(nodeId, 20, 30));
+        MessageHold chunks = holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
+        acceptLoss("n1");
+        long frozenIndex = inspector.findReplica("n2", ARC_ID).findMachine().getAppliedIndex();
+
+        cluster.getNode("n2").kill();
+        cluster.getNode("n2").start();
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        cluster.runFor(2 * SECOND);
+
+        assertThat(inspector.findReplica("n2", ARC_ID).findMachine().getAppliedIndex())
+                .as("the applied index of n2")
+                .isEqualTo(frozenIndex);
+        chunks.release();
     }
 
     /** The simulated store leaves the documents from the start of its process under a mark. */
@@ -76,9 +190,7 @@ class DamageTest extends Scenario {
 
     @Test
     void damageOnAllOwnersFailsOnlyItsKeyRangeUntilTheLossIsAccepted() {
-        damageOrders("n1", 0, 5);
-        damageOrders("n2", 3, 9);
-        damageOrders("n3", 3, 5);
+        OWNERS.forEach(nodeId -> damageOrders(nodeId, 3, 5));
 
         assertThat(awaitErrorCode(readOrders())).isEqualTo(ErrorCode.DATA_DAMAGED);
         restartNodes(OWNERS);
@@ -137,44 +249,46 @@ class DamageTest extends Scenario {
     /** The leader logs a patch of three documents as it is, so every replica reads them. */
     @ParameterizedTest
     @ValueSource(strings = {"n1", "n2"})
-    void replicaThatMeetsDamageDuringApplyAdoptsTheResultOfAnother(String nodeId) {
+    void replicaThatMeetsDamageDuringApplyIsRebuilt(String nodeId) {
         damageOrders(nodeId, 1, 5);
 
         patchOrders(0, 1, 2).awaitValue();
         awaitRepair();
 
-        assertThat(getCounter(nodeId, "state_transfers")).isOne();
-        assertThat(sumCounters("snapshots_installed")).isZero();
+        assertThat(getCounter(nodeId, "snapshots_installed")).isPositive();
     }
 
     @Test
-    void entryThatSuspendsEveryReplicaIsAppliedAfterTheyHaveRepairedEachOther() {
+    void entryThatSuspendsEveryReplicaIsAppliedAfterASalvage() {
         damageOrders("n1", 0, 1);
         damageOrders("n2", 1, 2);
         damageOrders("n3", 2, 3);
+        assertThat(awaitErrorCode(patchOrders(0, 1, 2))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
 
-        patchOrders(0, 1, 2).awaitValue();
+        acceptLoss("n1");
+        awaitRepair();
 
         assertThat(client.awaitJson(getOrder(1))).isEqualTo("{\"value\":1,\"patched\":true}");
-        awaitRepair();
     }
 
     @Test
-    void suspendedFollowersRepairEachOtherAndThenTheirLeader() {
+    void salvageTakesNoDocumentThatItsSourceHasYetToOverwrite() {
         damageOrders("n2", 0, 1);
         damageOrders("n3", 1, 2);
-        MessageHold followerRepairs = holdMessages(
-                envelope -> !envelope.senderId().equals("n1") && hasCall(envelope, RepairRequest.ReadIntervals.class));
+        MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
         patchOrders(0, 1, 2).awaitValue();
         cluster.runFor(2 * SECOND);
-        damageOrders("n1", 2, 3);
+        damageOrders("n1", 2, 4);
+        repairCalls.release();
 
-        Reply<Page> read = client.get(getOrder(2));
-        cluster.runFor(SECOND / 4);
-        followerRepairs.release();
-
-        assertThat(awaitValues(read)).containsExactly("{\"value\":2,\"patched\":true}");
+        acceptLoss("n1");
         awaitRepair();
+
+        assertThat(getStore("n1").getDocuments().findDocument(0, getPosition(2)))
+                .isNull();
+        assertThat(listSavedValues("n2")).isEqualTo(listValues(2, 3));
+        assertThat(client.awaitJson(getOrder(3))).isEqualTo(createValue(3));
+        deleteLostOrders();
     }
 
     @Test
@@ -190,6 +304,7 @@ class DamageTest extends Scenario {
         callNode("n3", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
         awaitRepair();
         assertThat(client.awaitJson(getOrder(20))).isEqualTo(NEW_VALUE);
+        assertThat(listSavedValues("n3")).containsExactly(NEW_VALUE, NEW_VALUE, NEW_VALUE);
     }
 
     @Test
@@ -237,42 +352,20 @@ class DamageTest extends Scenario {
     }
 
     @Test
-    void suspendedReplicaKeepsTheLastIntactCopyAcrossASplit() {
+    void replicaThatIsSuspendedBeforeASplitKeepsTheLastIntactCopy() {
         MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
         damageOrders("n3", 0, 1);
         damageOrders("n1", 7, 8);
         damageOrders("n2", 7, 8);
         patchOrders(0, 1, 2).awaitValue();
-        operator.requestRangeSplit(getOrder(5)).awaitValue();
-        cluster.runFor(3 * SECOND);
-
+        splitBefore(getOrder(5));
         repairCalls.release();
-        cluster.waitUntil(
-                "the arc has split", () -> inspector.getArc(getOrder(5)).id() != ARC_ID);
-        awaitRepair();
+        cluster.waitUntil("n3 has skipped the split", () -> getCounter("n3", "snapshots_installed") > 0);
 
-        assertThat(client.awaitJson(getOrder(7))).isEqualTo(createValue(7));
-    }
+        acceptLoss("n1");
 
-    @Test
-    void replicaThatIsSuspendedBeforeALoggedSplitKeepsTheLastIntactCopy() {
-        holdMessages(
-                envelope -> envelope.receiverId().equals("n3") && hasCall(envelope, RepairRequest.ConfirmSplit.class));
-        holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
-        damageOrders("n3", 0, 1);
-        damageOrders("n1", 7, 8);
-        damageOrders("n2", 7, 8);
-        patchOrders(0, 1, 6).awaitValue();
-        operator.requestRangeSplit(getOrder(5)).awaitValue();
-        cluster.waitUntil(
-                "the arc has split", () -> inspector.getArc(getOrder(5)).id() != ARC_ID);
-        patchOrders(5, 6, 8).awaitValue();
-
-        healCluster();
-        awaitRepair();
-
-        assertThat(client.awaitJson(getOrder(7))).isEqualTo(createValue(7));
-        assertThat(sumCounters("snapshots_installed")).isZero();
+        assertThat(listSavedValues("n3")).isEqualTo(listValues(7, 8));
+        deleteLostOrders();
     }
 
     @Test
@@ -315,7 +408,7 @@ class DamageTest extends Scenario {
         assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(1, 1));
         cluster.runFor(3 * SECOND);
 
-        assertThat(sumCounters("repaired_ranges")).isZero();
+        assertThat(sumCounters("repaired_documents")).isZero();
         client.put(getOrder(1), NEW_VALUE).awaitValue();
     }
 
@@ -355,6 +448,36 @@ class DamageTest extends Scenario {
         getStore(nodeId).injectDamage(0, new Interval(getPosition(startIndex), getPosition(endIndex)));
     }
 
+    private void leaveOrdersOnlyOnALaggingOwner() {
+        stopFlushedNode("n3");
+        exceedRetainedLog();
+        damageOrders("n1", 3, 6);
+        cluster.getNode("n2").restoreDisk(DiskImage.EMPTY);
+        healCluster();
+        cluster.runFor(5 * SECOND);
+    }
+
+    private void stopFlushedNode(String nodeId) {
+        getStore(nodeId).flush(() -> {});
+        cluster.runFor(SECOND);
+        cluster.getNode(nodeId).kill();
+    }
+
+    private void acceptLoss(String nodeId) {
+        OWNERS.forEach(ownerId -> callNode(ownerId, new ScrubRequest.VerifyFiles()));
+        cluster.waitUntil(
+                nodeId + " has found no intact owner",
+                () -> inspector.listReplicas(nodeId).stream()
+                        .anyMatch(replica -> replica.getIntegrity() == Integrity.UNREPAIRABLE));
+        callNode(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+    }
+
+    /** The history cannot express a loss, so the lost documents are deleted before a client reads them again. */
+    private void deleteLostOrders() {
+        awaitRepair();
+        cluster.createClient().write(List.of(Mutation.deleteRecursive(ORDERS))).awaitValue();
+    }
+
     private void removeOwner(String nodeId) {
         operator.changeMembers(new ControllerRequest.RemoveNodes(List.of(nodeId)))
                 .awaitValue()
@@ -378,13 +501,6 @@ class DamageTest extends Scenario {
 
     private Response compareReplicas() {
         return callNode(inspector.findLeader(ARC_ID), new ScrubRequest.CompareReplicas(ARC_ID));
-    }
-
-    private Response callNode(String nodeId, Request request) {
-        List<Response> responses = new ArrayList<>();
-        cluster.createClient().getProcess().getRouter().callNode(nodeId, request, 60 * SECOND, responses::add);
-        cluster.waitUntil(nodeId + " answers", () -> !responses.isEmpty());
-        return responses.getFirst().requireType(Response.class);
     }
 
     private Reply<Page> readOrders() {

@@ -58,6 +58,39 @@ class LogLossTest extends Scenario {
     }
 
     @Test
+    void acceptedLossSavesTheWritesAfterTheLostEntry() {
+        Map<String, Integer> startIndexes = countLogRecords();
+        MessageHold acknowledgements = holdMessagesTo("n1", RaftMessage.AppendAccepted.class);
+        String lostValue = createValue(0);
+        client.put(BILLING, lostValue);
+        cluster.runFor(200 * MILLISECOND);
+        Map<String, Integer> endIndexes = countLogRecords();
+        client.put(PROFILE, OLD_VALUE);
+        client.put(ORDERS, OLD_VALUE);
+        cluster.runFor(200 * MILLISECOND);
+        client.put(PROFILE, NEW_VALUE);
+        client.delete(ORDERS).awaitCompletion();
+        cluster.runFor(2 * SECOND);
+        restartNodes(
+                OWNERS,
+                () -> OWNERS.stream()
+                        .map(cluster::getNode)
+                        .forEach(node -> node.restoreDisk(node.copyDisk()
+                                .withLostLogRecords(startIndexes.get(node.getId()), endIndexes.get(node.getId())))));
+        acknowledgements.stopCapturing();
+        cluster.waitUntil("a checkpoint has deleted the entries", () -> getCounter("n1", "checkpoints") > 0);
+
+        OWNERS.forEach(nodeId -> operator.callNode(nodeId, new Request.DeclareNodesLost(List.of(), true)));
+        cluster.awaitHealthy();
+
+        // The client repeats the lost write, so a later entry can hold it too.
+        assertThat(listSavedValues("n1").stream()
+                        .filter(value -> !value.equals(lostValue))
+                        .toList())
+                .isEqualTo(List.of(NEW_VALUE));
+    }
+
+    @Test
     void oneWholeLogRepairsAMajorityThatKnowsWhatItLost() {
         loseWrite(List.of("n1", "n2"), false);
 

@@ -5,6 +5,7 @@ import static io.arcstore.verification.simulation.scenarios.CodeChange.replaceCa
 import static io.arcstore.verification.simulation.scenarios.CodeChange.runCallbackAtOnce;
 
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -40,7 +41,19 @@ enum PlantedBug implements Runnable {
     TRUST_OLD_DISK,
     TRUST_UNSYNCED_TERM,
     IGNORE_LOST_ENTRIES,
-    DESTROY_BEFORE_FLUSH;
+    DESTROY_BEFORE_FLUSH,
+    DELETE_RETAINED_RANGE,
+    DELETE_BEFORE_SNAPSHOT_ENDS,
+    DELETE_RETAINED_RANGE_WITH_MARK,
+    DROP_LOG_IN_REBUILD,
+    SALVAGE_OLDER_REPLICA,
+    SALVAGE_OVERWRITTEN_DOCUMENT,
+    SALVAGE_ONLY_FIRST_REPLY,
+    SALVAGE_WITHOUT_UNREACHABLE_OWNER,
+    SALVAGE_WITHOUT_FREEZING,
+    SALVAGE_WITHOUT_SAVING,
+    DROP_DISCONNECTED_WRITES,
+    REEVALUATE_DECIDED_WRITE;
 
     List<CodeChange> getChanges() {
         return switch (this) {
@@ -72,7 +85,29 @@ enum PlantedBug implements Runnable {
                         replaceCalls("node.write.WriteService$PendingWrite", "find", ConstantDescs.NULL));
             case IGNORE_LOW_WATERMARK ->
                 List.of(replaceCalls("node.state.ArcStateMachine", "lowWatermark", Long.MAX_VALUE));
-            case KEEP_DOCUMENTS_AFTER_MOVE -> List.of(replaceCalls("node.state.ArcStateMachine", "deleteDocuments", 0));
+            case KEEP_DOCUMENTS_AFTER_MOVE -> List.of(replaceCalls("node.replica.ArcReplica", "retainRange", 0));
+            case DELETE_RETAINED_RANGE -> List.of(replaceCalls("node.lifecycle.RetainedRanges", "contains", 0));
+            case DELETE_BEFORE_SNAPSHOT_ENDS ->
+                List.of(replaceCalls("node.snapshot.SnapshotInstaller", "findMachine", ConstantDescs.NULL));
+            case DELETE_RETAINED_RANGE_WITH_MARK ->
+                List.of(new CodeChange(
+                        "node.repair.DamageDetector",
+                        "listExtents",
+                        (code, _) -> code.pop()
+                                .invokestatic(
+                                        ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true)));
+            case DROP_LOG_IN_REBUILD -> List.of(redirectCalls("node.replica.ArcReplica", "resumeFromState", "restore"));
+            case SALVAGE_OLDER_REPLICA -> List.of(replaceCalls("node.repair.ArcSalvage$Attempt", "appliedIndex", 0L));
+            case SALVAGE_OVERWRITTEN_DOCUMENT -> List.of(replaceCalls("node.repair.UnappliedWrites", "add", 0));
+            case SALVAGE_ONLY_FIRST_REPLY ->
+                List.of(replaceCalls("node.repair.ArcSalvage$Attempt", "continuation", ConstantDescs.NULL));
+            case SALVAGE_WITHOUT_UNREACHABLE_OWNER ->
+                List.of(replaceCalls("node.repair.OwnerCalls", "findMember", ConstantDescs.NULL));
+            case SALVAGE_WITHOUT_FREEZING -> List.of(replaceCalls("node.repair.RepairService", "storeFrozen", 0));
+            case SALVAGE_WITHOUT_SAVING -> List.of(replaceCalls("node.repair.DocumentSaver", "appendLines", 0));
+            case DROP_DISCONNECTED_WRITES -> List.of(replaceCalls("node.repair.DisconnectedWrites", "noneMatch", 1));
+            case REEVALUATE_DECIDED_WRITE ->
+                List.of(redirectCalls("node.state.TransactionRules", "evaluateDecidedWrites", "evaluateWrites"));
             case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("node.crossarc.ReadAttempt", "lastVersion", 0L));
             case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
@@ -120,6 +155,16 @@ enum PlantedBug implements Runnable {
             case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
             case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
             case RESUME_AROUND_PEER -> "P5";
+            case DELETE_RETAINED_RANGE, DELETE_BEFORE_SNAPSHOT_ENDS, DELETE_RETAINED_RANGE_WITH_MARK ->
+                "may be the last copy";
+            case DROP_LOG_IN_REBUILD -> "LogPosition";
+            case SALVAGE_OLDER_REPLICA -> "patched";
+            case SALVAGE_OVERWRITTEN_DOCUMENT -> "expected: null";
+            case SALVAGE_ONLY_FIRST_REPLY -> "expected: 0L";
+            case SALVAGE_WITHOUT_UNREACHABLE_OWNER -> "expected: UNAVAILABLE";
+            case SALVAGE_WITHOUT_FREEZING -> "the applied index of n2";
+            case SALVAGE_WITHOUT_SAVING, DROP_DISCONNECTED_WRITES -> "but was: \\[]";
+            case REEVALUATE_DECIDED_WRITE -> "out of bounds|OutOfBounds";
             case DELETE_BY_STALE_TOPOLOGY -> "the deleted replicas|has lost the acknowledged entry";
             case DESTROY_BEFORE_FLUSH -> "the error of the child arc|has lost the acknowledged entry";
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT, LOSE_SEALS_IN_SPLIT -> "the last order";
@@ -133,6 +178,31 @@ enum PlantedBug implements Runnable {
     @Override
     public void run() {
         switch (this) {
+            case DELETE_RETAINED_RANGE -> {
+                Consumer<SkippedSplitTest> setup = SkippedSplitTest::storeProfile;
+                runScript(
+                        new SkippedSplitTest(), setup.andThen(SkippedSplitTest::moveOfTheParentKeepsTheLastIntactCopy));
+            }
+            case DELETE_BEFORE_SNAPSHOT_ENDS ->
+                runDamageScript(DamageTest::laggingReplicaKeepsItsDocumentsUntilASnapshotIsComplete);
+            case DELETE_RETAINED_RANGE_WITH_MARK -> runDamageScript(DamageTest::acceptedLossSavesARetainedRange);
+            case DROP_LOG_IN_REBUILD ->
+                runDamageScript(DamageTest::rebuiltReplicaKeepsTheEntriesThatItAcknowledgedAfterTheSnapshot);
+            case SALVAGE_OLDER_REPLICA ->
+                runDamageScript(DamageTest::acceptedLossDoesNotChangeTheOutcomeOfAnAcknowledgedWrite);
+            case SALVAGE_OVERWRITTEN_DOCUMENT ->
+                runDamageScript(DamageTest::salvageTakesNoDocumentThatItsSourceHasYetToOverwrite);
+            case SALVAGE_ONLY_FIRST_REPLY -> runDamageScript(DamageTest::salvageCopiesAnIntervalThatExceedsOneReply);
+            case SALVAGE_WITHOUT_UNREACHABLE_OWNER ->
+                runDamageScript(test -> test.lossIsNotAcceptedWhileAnOwnerIsUnreachable(false));
+            case SALVAGE_WITHOUT_FREEZING ->
+                runDamageScript(DamageTest::otherOwnersStayFrozenAcrossARestartUntilTheyHaveTheSalvagedReplica);
+            case SALVAGE_WITHOUT_SAVING ->
+                runDamageScript(DamageTest::acceptedLossSavesTheDocumentsOfAnOwnerThatIsBehindTheRetainedLog);
+            case DROP_DISCONNECTED_WRITES ->
+                runScript(new LogLossTest(), LogLossTest::acceptedLossSavesTheWritesAfterTheLostEntry);
+            case REEVALUATE_DECIDED_WRITE ->
+                runScript(new AcceptedLossTest(), AcceptedLossTest::acceptedLossOfAPreparedDocumentStopsNoNode);
             case ACKNOWLEDGE_BEFORE_SYNC ->
                 runScript(new DiskFaultTest(), DiskFaultTest::powerLossOfOneNodeAndThenOfAllLosesNothingAcknowledged);
             case ACKNOWLEDGE_OVERWRITTEN_ENTRY ->
@@ -215,5 +285,12 @@ enum PlantedBug implements Runnable {
         scenario.awaitPreferredLeaders();
         script.accept(scenario);
         scenario.checkCluster();
+    }
+
+    private static void runDamageScript(Consumer<DamageTest> script) {
+        runScript(new DamageTest(), test -> {
+            test.storeOrders();
+            script.accept(test);
+        });
     }
 }

@@ -6,6 +6,8 @@ import io.arcstore.controller.MemberTree;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.port.NodeOptions;
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
@@ -23,6 +25,7 @@ import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import io.arcstore.verification.simulation.environment.SimulatedDisk;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -217,6 +220,30 @@ abstract class Scenario {
 
     static boolean hasCall(Envelope envelope, Class<?> requestType) {
         return envelope.message() instanceof PeerMessage.Call call && requestType.isInstance(call.request());
+    }
+
+    /** Returns the response, and throws if it is an error. */
+    final Response callNode(String nodeId, Request request) {
+        List<Response> responses = new ArrayList<>();
+        cluster.createClient().getProcess().getRouter().callNode(nodeId, request, 60 * SECOND, responses::add);
+        cluster.waitUntil(nodeId + " answers", () -> !responses.isEmpty());
+        return responses.getFirst().requireType(Response.class);
+    }
+
+    final void exceedRetainedLog() {
+        client.setPadding(() -> 1 << 12);
+        client.put(BILLING, OLD_VALUE).awaitValue();
+        client.put(BILLING, NEW_VALUE).awaitValue();
+        client.setPadding(() -> 0);
+        cluster.runFor(2 * SECOND);
+    }
+
+    /** Returns the documents that overrides have saved on {@code nodeId}. */
+    final List<String> listSavedValues(String nodeId) {
+        return cluster.getNode(nodeId).getSavedFiles().listLines().stream()
+                .filter(line -> line.field().equals("document"))
+                .map(line -> new String(line.json(), StandardCharsets.UTF_8))
+                .toList();
     }
 
     final long getNanos() {

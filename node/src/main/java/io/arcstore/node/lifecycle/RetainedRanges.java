@@ -1,0 +1,129 @@
+package io.arcstore.node.lifecycle;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Fence;
+import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.node.store.MetadataKind;
+import io.arcstore.node.store.StoredMetadata;
+import io.arcstore.protocol.wire.Codec;
+import io.arcstore.storage.api.StoreOperation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The documents of a node that belong to no replica, such as those of the child arcs of a split that it has skipped. They have no
+ * Raft instance and serve no read. They never become a replica, because their log index is unknown.
+ *
+ * <p>Every discarded replica passes through here, so one rule governs all deletions: documents are deleted only when a complete
+ * snapshot replaces them, or when a topology at least as new as their replica places them elsewhere.
+ *
+ * <p>A range is stored as a partial snapshot with a negative arc id. Release 0.2.0 deletes those at its start, as it must, since it
+ * would install a snapshot over their documents.
+ */
+public final class RetainedRanges {
+    private final String nodeId;
+    private final BufferedStore store;
+
+    /** The move epoch of each descriptor is the oldest epoch whose topology may delete the range. */
+    private final List<Arc> ranges = new ArrayList<>();
+
+    private long lastRangeId;
+
+    public RetainedRanges(String nodeId, BufferedStore store) {
+        this.nodeId = nodeId;
+        this.store = store;
+    }
+
+    /** Loads the retained ranges, and deletes the documents of interrupted snapshot installations. */
+    public void loadRanges(StoredMetadata metadata) {
+        for (byte[] value : metadata.getValues(MetadataKind.PARTIAL_SNAPSHOT)) {
+            Arc arc = Codec.of(Arc.class).decode(value);
+            if (arc.id() < 0) {
+                ranges.add(arc);
+                lastRangeId = Math.min(lastRangeId, arc.id());
+            } else {
+                ArcStateMachine.deleteDocuments(store, arc);
+            }
+        }
+    }
+
+    public List<Extent> listExtents() {
+        return ranges.stream().map(Arc::extent).toList();
+    }
+
+    public boolean overlaps(Extent extent) {
+        return listExtents().stream().anyMatch(extent::overlaps);
+    }
+
+    /** Returns the retained parts of {@code extent}, in ascending order. */
+    public List<Interval> listIntervals(Extent extent) {
+        return IntervalSet.copyOf(listExtents().stream()
+                        .filter(retained -> retained.getKeyPrefix() == extent.getKeyPrefix())
+                        .map(Extent::interval)
+                        .toList())
+                .intersect(extent.interval());
+    }
+
+    /** Keeps the documents of {@code extent}. No topology before {@code minEpoch} deletes them. */
+    public void retainRange(Extent extent, long minEpoch) {
+        Arc range = new Arc(--lastRangeId, 0, 0, extent, List.of(), Fence.NONE, minEpoch, 0);
+        ranges.add(range);
+        store.putMetadata(createKey(range), Codec.of(Arc.class).encode(range));
+    }
+
+    /** Deletes what a complete snapshot of {@code extent} replaces. */
+    public void deleteReplaced(Extent extent) {
+        for (Arc range : List.copyOf(ranges)) {
+            if (range.extent().overlaps(extent)) {
+                deleteParts(range, List.of(extent.interval()));
+            }
+        }
+    }
+
+    /** Deletes what {@code topology} places on other nodes. */
+    public void deleteUnplaced(Topology topology) {
+        for (Arc range : List.copyOf(ranges)) {
+            if (range.moveEpoch() <= topology.getEpoch()) {
+                deleteParts(
+                        range,
+                        topology.getArcIndex().findOverlapping(range.extent().interval()).stream()
+                                .filter(arc -> isPlacedElsewhere(range.extent(), topology.getPlacement(arc.id())))
+                                .map(arc -> arc.extent().interval())
+                                .toList());
+            }
+        }
+    }
+
+    private boolean isPlacedElsewhere(Extent retained, Placement placement) {
+        Extent placed = placement.arc().extent();
+        // An interval is striped only while it is empty, so its unstriped documents are deleted ones.
+        return (retained.stripe() == null && placed.stripe() != null)
+                || (placed.overlaps(retained) && !placement.getInvolvedNodes().contains(nodeId));
+    }
+
+    private void deleteParts(Arc range, List<Interval> intervals) {
+        Extent extent = range.extent();
+        List<Interval> parts = IntervalSet.copyOf(intervals).intersect(extent.interval());
+        if (parts.isEmpty()) {
+            return;
+        }
+        ranges.remove(range);
+        store.add(new StoreOperation.DeleteMetadata(createKey(range)), 0);
+        IntervalSet remainder = IntervalSet.copyOf(List.of(extent.interval()));
+        for (Interval part : parts) {
+            store.add(new StoreOperation.DeleteInterval(range.id(), extent.getKeyPrefix(), part), 0);
+            remainder.remove(part);
+        }
+        remainder.toList().forEach(interval -> retainRange(new Extent(interval, extent.stripe()), range.moveEpoch()));
+    }
+
+    private static byte[] createKey(Arc range) {
+        return MetadataKind.PARTIAL_SNAPSHOT.createKey(range.id(), 0);
+    }
+}

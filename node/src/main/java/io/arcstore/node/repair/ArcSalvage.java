@@ -1,0 +1,229 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.Counters;
+import io.arcstore.node.core.TopologyCache;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.WorkingSet;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.node.topology.ControllerStore;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.RepairResponse.IntervalContents;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.FormatVersions;
+import io.arcstore.raft.RaftLog;
+import io.arcstore.storage.api.DamagedDataException;
+import io.arcstore.storage.api.StoreOperation;
+import io.arcstore.storage.api.StoreView;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The last resort for an arc that no owner has intact. Only an operator starts it.
+ *
+ * <ol>
+ *   <li>Every owner freezes its replica durably. None can then acknowledge a write that depends on a document which is lost here.
+ *   <li>The salvage ends unless this replica has the highest applied index, so that it has every outcome that an owner knows.
+ *   <li>It fills its damaged intervals from the owners whose content of them is intact and valid at that index.
+ *   <li>Every owner saves what it can read of the remaining intervals. Only then does this replica empty them.
+ *   <li>It flushes and unfreezes. The other owners stay frozen until they have its snapshot.
+ * </ol>
+ *
+ * <p>A failure or a crash leaves the replicas frozen, and the operator repeats the salvage.
+ */
+final class ArcSalvage {
+    private static final long STEP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private final BufferedStore store;
+    private final Counters counters;
+    private final TopologyCache topology;
+    private final OwnerCalls owners;
+    private final DocumentSaver saver;
+
+    ArcSalvage(BufferedStore store, Counters counters, TopologyCache topology, OwnerCalls owners, DocumentSaver saver) {
+        this.store = store;
+        this.counters = counters;
+        this.topology = topology;
+        this.owners = owners;
+        this.saver = saver;
+    }
+
+    /** {@code callback} gets an error, or {@link Response.Done} also if another owner must do the salvage. */
+    void salvageReplica(ArcReplica replica, long fileId, Consumer<Response> callback) {
+        Request freeze = new RepairRequest.FreezeReplica(replica.getArcId());
+        if (owners.isSupported(replica, freeze)) {
+            Attempt attempt = new Attempt(replica, fileId, callback);
+            attempt.callOwners(freeze, attempt::compareIndexes);
+        } else {
+            callback.accept(
+                    Response.ErrorResponse.of(ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(freeze)));
+        }
+    }
+
+    private final class Attempt {
+        private final ArcReplica replica;
+        private final ArcStateMachine machine;
+        private final int keyPrefix;
+        private final long fileId;
+        private final Consumer<Response> callback;
+
+        Attempt(ArcReplica replica, long fileId, Consumer<Response> callback) {
+            this.replica = replica;
+            this.machine = Objects.requireNonNull(replica.findMachine());
+            this.keyPrefix = machine.getKeyspace().keyPrefix();
+            this.fileId = fileId;
+            this.callback = callback;
+        }
+
+        void compareIndexes() {
+            owners.readIntervals(
+                    replica,
+                    machine.getState(),
+                    List.of(),
+                    responses -> continueAfter(responses.values(), () -> {
+                        if (responses.values().stream().anyMatch(this::isBetterSource)) {
+                            callback.accept(new Response.Done());
+                        } else {
+                            salvageNextMarks();
+                        }
+                    }));
+        }
+
+        private boolean isBetterSource(Response response) {
+            return response instanceof IntervalContents contents
+                    && (contents.isReplicaIntact() || contents.appliedIndex() > machine.getAppliedIndex());
+        }
+
+        private void salvageNextMarks() {
+            Interval interval = machine.getArc().extent().interval();
+            store.readSnapshot(DamagedDataException.catchIn(view -> listMarks(view, interval)), marks -> {
+                if (marks.isEmpty()) {
+                    callback.accept(
+                            Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "the store has found more damage"));
+                } else if (marks.get().isEmpty()) {
+                    store.flush(() -> continueAfter(List.of(), this::unfreezeReplica));
+                } else {
+                    owners.readIntervals(
+                            replica,
+                            machine.getState(),
+                            marks.get(),
+                            responses -> continueAfter(
+                                    responses.values(), () -> fillMarks(marks.get(), responses.values())));
+                }
+            });
+        }
+
+        private List<Interval> listMarks(StoreView view, Interval interval) {
+            List<Interval> marks = new ArrayList<>();
+            Interval remainder = interval;
+            Interval mark;
+            while (marks.size() < IntervalSource.MAX_INTERVALS
+                    && !remainder.isEmpty()
+                    && (mark = view.findDamagedInterval(keyPrefix, remainder)) != null) {
+                marks.add(mark);
+                remainder = new Interval(mark.end(), remainder.end());
+            }
+            return marks;
+        }
+
+        private void fillMarks(List<Interval> marks, Collection<Response> responses) {
+            IntervalSet missing = IntervalSet.copyOf(marks);
+            for (Response response : responses) {
+                IntervalContents contents = response.requireType(IntervalContents.class);
+                replaceIntervals(contents.intervals(), contents.documents());
+                contents.intervals().forEach(missing::remove);
+                Position continuation = contents.continuation();
+                if (continuation != null) {
+                    // The next round asks for the marks after the end of this reply.
+                    missing.remove(new Interval(continuation, marks.getLast().end()));
+                }
+            }
+            List<Interval> lost = missing.toList();
+            if (lost.isEmpty()) {
+                salvageNextMarks();
+            } else if (replica.getArcId() == Arc.CONTROLLER_ID) {
+                // Every node also keeps the topology outside the arc of the controller.
+                replaceIntervals(
+                        lost,
+                        ControllerStore.createInitialDocuments(topology.get()).stream()
+                                .filter(document -> missing.findContaining(document.position()) != null)
+                                .toList());
+                salvageNextMarks();
+            } else {
+                callOwners(
+                        new RepairRequest.SaveIntervals(replica.getArcId(), fileId, keyPrefix, lost),
+                        () -> emptyIntervals(missing));
+            }
+        }
+
+        /** An earlier process may have acknowledged an unapplied write that reads a lost document. It and all later writes are saved first. */
+        private void emptyIntervals(IntervalSet lost) {
+            List<Mutation> undecidable = new ArrayList<>();
+            RaftLog log = replica.getRaft().getLog();
+            UnappliedWrites.forEachWrite(machine, log, log.getLastIndex(), write -> {
+                if (!undecidable.isEmpty()
+                        || write.stream()
+                                .anyMatch(mutation -> WorkingSet.readsDocument(mutation)
+                                        && lost.findContaining(mutation.position()) != null)) {
+                    undecidable.addAll(write);
+                }
+            });
+            saver.saveMutations(
+                    replica.getArcId(),
+                    fileId,
+                    undecidable,
+                    response -> continueAfter(List.of(response), () -> {
+                        replaceIntervals(lost.toList(), List.of());
+                        counters.add(Counter.EMPTIED_RANGES, lost.toList().size());
+                        salvageNextMarks();
+                    }));
+        }
+
+        /** Replaces whole intervals, so that a deleted document stays absent. */
+        private void replaceIntervals(List<Interval> intervals, List<StoredDocument> documents) {
+            long arcId = replica.getArcId();
+            intervals.forEach(interval -> store.add(new StoreOperation.DeleteInterval(arcId, keyPrefix, interval), 0));
+            documents.forEach(document ->
+                    store.add(new StoreOperation.PutDocument(arcId, keyPrefix, document), document.getByteCount()));
+            counters.add(Counter.REPAIRED_DOCUMENTS, documents.size());
+        }
+
+        private void unfreezeReplica() {
+            machine.invalidateCache();
+            machine.storeFrozen(false);
+            machine.getDamage().setNextEntryUnreadable(false);
+            machine.getDamage().updateMarks(false);
+            replica.markDirty();
+            store.flush(() -> callback.accept(new Response.Done()));
+        }
+
+        void callOwners(Request request, Runnable nextStep) {
+            owners.callOwners(
+                    replica, request, STEP_TIMEOUT_NANOS, responses -> continueAfter(responses.values(), nextStep));
+        }
+
+        private void continueAfter(Collection<Response> responses, Runnable nextStep) {
+            if (machine.equals(replica.findMachine())) {
+                responses.stream()
+                        .filter(Response.ErrorResponse.class::isInstance)
+                        .findFirst()
+                        .ifPresentOrElse(callback, nextStep);
+            } else {
+                callback.accept(new Response.Done());
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.Arc;
+import io.arcstore.node.lifecycle.DurableReplica;
+import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Scheduler;
+import io.arcstore.raft.Entry;
+import io.arcstore.storage.api.SavedFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves the readable entries that follow a gap in a damaged log. No replica can apply them, and the next checkpoint deletes them.
+ * Their files are pending: an accepted log loss keeps them, and a recovery from the other owners deletes them.
+ */
+final class DisconnectedWrites {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DisconnectedWrites.class);
+    private static final int MAX_APPEND_BYTES = 1 << 20;
+
+    private final ReplicaRegistry replicas;
+    private final SavedFiles files;
+    private final Scheduler scheduler;
+    private boolean mayHavePendingFiles = true;
+
+    DisconnectedWrites(ReplicaRegistry replicas, SavedFiles files, Scheduler scheduler) {
+        this.replicas = replicas;
+        this.files = files;
+        this.scheduler = scheduler;
+    }
+
+    /** Returns false after an I/O error. The log then keeps the entries, since they prevent checkpoints. */
+    boolean saveWrites(boolean isPermanent) {
+        try {
+            for (DurableReplica replica : replicas.listDurableReplicas()) {
+                if (replica.getId().arcId() != Arc.CONTROLLER_ID) {
+                    saveReplica(replica);
+                }
+                replica.releaseDisconnectedSlices();
+            }
+            if (isPermanent) {
+                files.keepPendingFiles();
+            }
+            return true;
+        } catch (IOException failure) {
+            LOGGER.error("Cannot save the readable writes after the lost log records.", failure);
+            return false;
+        }
+    }
+
+    void runMaintenance() {
+        if (mayHavePendingFiles && replicas.listDurableReplicas().stream().noneMatch(DurableReplica::hasLostEntries)) {
+            mayHavePendingFiles = false;
+            try {
+                files.deletePendingFiles();
+            } catch (IOException failure) {
+                LOGGER.warn("Cannot delete the pending saved files.", failure);
+            }
+        }
+    }
+
+    private void saveReplica(DurableReplica replica) throws IOException {
+        MutationSaver saver = new MutationSaver(
+                files, replica.getId().arcId(), scheduler.getWallClockMillis(), /* isPending= */ true);
+        List<Mutation> newestFirst = new ArrayList<>();
+        long byteCount = 0;
+        for (int sliceIndex = replica.countDisconnectedSlices() - 1; sliceIndex >= 0; sliceIndex--) {
+            for (Entry entry :
+                    replica.readDisconnectedSlice(sliceIndex).entries().reversed()) {
+                UnappliedWrites.listWrites(entry).reversed().forEach(write -> newestFirst.addAll(write.reversed()));
+                byteCount += entry.getByteCount();
+            }
+            if (byteCount >= MAX_APPEND_BYTES || sliceIndex == 0) {
+                saver.saveEarlierMutations(newestFirst.reversed());
+                newestFirst.clear();
+                byteCount = 0;
+            }
+        }
+    }
+}

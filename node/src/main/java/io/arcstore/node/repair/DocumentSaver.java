@@ -1,0 +1,86 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.store.BufferedStore;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.Response;
+import io.arcstore.storage.api.DamagedDataException;
+import io.arcstore.storage.api.DocumentCursor;
+import io.arcstore.storage.api.SavedFiles;
+import io.arcstore.storage.api.StoreView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Saves the documents and writes that a salvage is about to drop on this node. */
+final class DocumentSaver {
+    private static final int MAX_APPEND_BYTES = 1 << 20;
+
+    private final BufferedStore store;
+    private final SavedFiles files;
+
+    private interface FileTask {
+        Response run() throws IOException;
+    }
+
+    DocumentSaver(BufferedStore store, SavedFiles files) {
+        this.store = store;
+        this.files = files;
+    }
+
+    /** Saves what the store holds: in a replica of any age, in a retained range, or under a mark. */
+    void saveIntervals(RepairRequest.SaveIntervals request, Consumer<Response> responder) {
+        store.readSnapshot(view -> runFileTask(() -> appendDocuments(view, request)), responder);
+    }
+
+    /** {@code mutations} are in log order. */
+    void saveMutations(long arcId, long fileId, List<Mutation> mutations, Consumer<Response> responder) {
+        store.computeOffLoop(
+                () -> runFileTask(() -> {
+                    new MutationSaver(files, arcId, fileId, /* isPending= */ false).saveEarlierMutations(mutations);
+                    return new Response.Done();
+                }),
+                responder);
+    }
+
+    void listFiles(Consumer<Response> responder) {
+        store.computeOffLoop(() -> runFileTask(() -> new RepairResponse.SavedFileList(files.listFiles())), responder);
+    }
+
+    private Response appendDocuments(StoreView view, RepairRequest.SaveIntervals request) throws IOException {
+        String name = "documents-arc" + request.arcId() + "-" + request.fileId();
+        List<SavedFiles.Line> lines = new ArrayList<>();
+        long byteCount = 0;
+        for (Interval interval : request.intervals()) {
+            try (DocumentCursor cursor = view.openCursorIgnoringMarks(request.keyPrefix(), interval)) {
+                while (cursor.advance() != null) {
+                    StoredDocument document = cursor.getDocument();
+                    lines.add(new SavedFiles.Line(document.position(), "document", document.json()));
+                    byteCount += document.getByteCount();
+                    if (byteCount >= MAX_APPEND_BYTES) {
+                        files.appendLines(name, false, lines);
+                        lines.clear();
+                        byteCount = 0;
+                    }
+                }
+            }
+        }
+        files.appendLines(name, false, lines);
+        return new Response.Done();
+    }
+
+    private static Response runFileTask(FileTask task) {
+        try {
+            return task.run();
+        } catch (IOException | UncheckedIOException | DamagedDataException failure) {
+            return Response.ErrorResponse.of(
+                    ErrorCode.UNAVAILABLE, "access to the saved files failed: " + failure.getMessage());
+        }
+    }
+}

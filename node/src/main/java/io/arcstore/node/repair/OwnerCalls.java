@@ -1,0 +1,121 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Member;
+import io.arcstore.node.core.PeerCalls;
+import io.arcstore.node.core.PeerMonitor;
+import io.arcstore.node.core.TopologyCache;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.node.state.ArcState;
+import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.RepairResponse.IntervalContents;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.raft.PeerState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the owners of an arc in parallel. */
+final class OwnerCalls {
+    static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final String nodeId;
+    private final PeerCalls calls;
+    private final PeerMonitor peers;
+    private final TopologyCache topology;
+    private final ReplicaRegistry replicas;
+
+    OwnerCalls(String nodeId, PeerCalls calls, PeerMonitor peers, TopologyCache topology, ReplicaRegistry replicas) {
+        this.nodeId = nodeId;
+        this.calls = calls;
+        this.peers = peers;
+        this.topology = topology;
+        this.replicas = replicas;
+    }
+
+    static boolean isIntact(@Nullable Response response) {
+        return response instanceof IntervalContents contents && contents.isReplicaIntact();
+    }
+
+    /** Collects responses until one comes from an intact replica that has reached {@code state}, or all other owners have answered. */
+    void findIntactOwner(ArcReplica replica, ArcState state, Consumer<Map<String, Response>> callback) {
+        callNodes(listPeerIds(replica), createRead(state, List.of()), TIMEOUT_NANOS, OwnerCalls::isIntact, callback);
+    }
+
+    /** Asks the other owners for the {@link IntervalContents} of {@code intervals} at the index of {@code state}. */
+    void readIntervals(
+            ArcReplica replica, ArcState state, List<Interval> intervals, Consumer<Map<String, Response>> callback) {
+        callNodes(listPeerIds(replica), createRead(state, intervals), TIMEOUT_NANOS, _ -> false, callback);
+    }
+
+    private static Request createRead(ArcState state, List<Interval> intervals) {
+        return new RepairRequest.ReadIntervals(
+                state.arc().id(), state.appliedIndex(), state.appliedTerm(), intervals, /* includesState= */ false);
+    }
+
+    /** Calls this node too. {@code callback} gets the responses by node id. */
+    void callOwners(ArcReplica replica, Request request, long timeoutNanos, Consumer<Map<String, Response>> callback) {
+        callNodes(
+                Stream.concat(Stream.of(nodeId), listPeerIds(replica).stream()).toList(),
+                request,
+                timeoutNanos,
+                _ -> false,
+                callback);
+    }
+
+    /** Returns false if {@code request} must wait for the finalization of an upgrade. */
+    boolean isSupported(ArcReplica replica, Request request) {
+        return topology.isEnabled(request) || listPeerIds(replica).isEmpty();
+    }
+
+    private void callNodes(
+            List<String> nodeIds,
+            Request request,
+            long timeoutNanos,
+            Predicate<Response> isSufficient,
+            Consumer<Map<String, Response>> callback) {
+        Map<String, Response> responses = new LinkedHashMap<>();
+        if (nodeIds.isEmpty()) {
+            callback.accept(responses);
+        }
+        for (String calledId : nodeIds) {
+            Consumer<Response> collector = response -> {
+                if (responses.values().stream().anyMatch(isSufficient)) {
+                    return;
+                }
+                responses.put(calledId, response);
+                if (isSufficient.test(response) || responses.size() == nodeIds.size()) {
+                    callback.accept(responses);
+                }
+            };
+            if (calledId.equals(nodeId) || peers.getState(calledId).isReachable()) {
+                calls.call(calledId, request, timeoutNanos, collector);
+            } else {
+                collector.accept(
+                        Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "node " + calledId + " is unreachable"));
+            }
+        }
+    }
+
+    private List<String> listPeerIds(ArcReplica replica) {
+        return replicas.getPeerIds(replica).stream()
+                .distinct()
+                .filter(peerId -> !isRemoved(peerId))
+                .toList();
+    }
+
+    /** A leaving node keeps its copy until the arc has moved, so a short outage of it proves no loss. */
+    private boolean isRemoved(String peerId) {
+        Member member = topology.get().findMember(peerId);
+        PeerState state = peers.getState(peerId);
+        return member == null ? !state.isReachable() : member.isLeaving() && state == PeerState.DEMOTABLE;
+    }
+}

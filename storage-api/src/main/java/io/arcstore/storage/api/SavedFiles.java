@@ -1,0 +1,28 @@
+package io.arcstore.storage.api;
+
+import io.arcstore.model.Position;
+import io.arcstore.model.SavedFile;
+import java.io.IOException;
+import java.util.List;
+
+/** The files in which a node saves what an operator's override drops. Its methods block, and any thread may call them. */
+public interface SavedFiles {
+    /** One line, with {@code json} under {@code field}. The command {@code import} reads those whose field is "document". */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Line(Position position, String field, byte[] json) {}
+
+    /**
+     * Appends {@code lines} to the file {@code name}, durably. It creates no empty file.
+     *
+     * @param isPending whether no override has needed the file yet
+     */
+    void appendLines(String name, boolean isPending, List<Line> lines) throws IOException;
+
+    /** Makes the pending files permanent. */
+    void keepPendingFiles() throws IOException;
+
+    void deletePendingFiles() throws IOException;
+
+    /** Returns the permanent files. */
+    List<SavedFile> listFiles() throws IOException;
+}

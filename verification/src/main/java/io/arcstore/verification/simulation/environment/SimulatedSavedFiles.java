@@ -1,0 +1,55 @@
+package io.arcstore.verification.simulation.environment;
+
+import io.arcstore.model.SavedFile;
+import io.arcstore.storage.api.SavedFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Saved files in memory. Every append is durable. */
+public final class SimulatedSavedFiles implements SavedFiles {
+    private final Map<String, List<Line>> pendingFiles = new TreeMap<>();
+    private final Map<String, List<Line>> permanentFiles = new TreeMap<>();
+    private boolean isFailing;
+
+    @Override
+    public void appendLines(String name, boolean isPending, List<Line> lines) throws IOException {
+        for (Line line : lines) {
+            if (isFailing) {
+                throw new IOException("no space left for " + name);
+            }
+            (isPending ? pendingFiles : permanentFiles)
+                    .computeIfAbsent(name, _ -> new ArrayList<>())
+                    .add(line);
+        }
+    }
+
+    @Override
+    public void keepPendingFiles() {
+        permanentFiles.putAll(pendingFiles);
+        pendingFiles.clear();
+    }
+
+    @Override
+    public void deletePendingFiles() {
+        pendingFiles.clear();
+    }
+
+    @Override
+    public List<SavedFile> listFiles() {
+        return permanentFiles.entrySet().stream()
+                .map(file -> new SavedFile(file.getKey(), file.getValue().size()))
+                .toList();
+    }
+
+    public void setFailing(boolean shouldFail) {
+        isFailing = shouldFail;
+    }
+
+    /** Returns the lines of all permanent files. */
+    public List<Line> listLines() {
+        return permanentFiles.values().stream().flatMap(List::stream).toList();
+    }
+}
