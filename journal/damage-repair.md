@@ -1,5 +1,7 @@
 # Repairing damaged documents
 
+[last-copies.md](last-copies.md) replaces this design since 0.3.0.
+
 ## The problem
 
 In 0.1.0 any checksum failure moved a node's whole store aside, and the node started empty. With 200,000 documents on three nodes and one flipped bit

@@ -1,0 +1,51 @@
+# Never deleting the last copy
+
+## The problem
+
+Independent checks of 0.2.0 found three losses, all in the repair by key range of [damage-repair.md](damage-repair.md).
+
+- A follower that missed a split deleted the documents of the child arcs: by a snapshot of the parent, by a move of the parent, or while suspended. Two process restarts left a child arc on one disk.
+  Seed 4704 was of this kind.
+- With one owner behind the retained log, one emptied and one bit flipped on the third, `--accept-loss` destroyed three documents that the first still had.
+- `--accept-loss` emptied a range on a suspended replica, which then evaluated an acknowledged batch again and refused it. With a prepared patch of a lost document, a node stopped at every start.
+
+No monitor of the simulator noticed a deleted last copy, and five of seven bugs planted in `node/repair` survived.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Store `SplitSnapshots` until every owner has the child arcs | Covers only the suspended follower, not the snapshot or the move. Not built. |
+| Turn the skipped part into a replica of the child arc | Its log index is unknown, so it could bring deletes back. Not built. |
+| **Keep it as a retained range, under one rule for all deletions** | Chosen. Every discarded replica becomes one, so no path has its own rule. |
+| Keep the repair by key range beside table parity | Parity restores what it was built for. It needed state transfers, a split barrier and snapshots at each split. Deleted: `IntervalRepair`, `IntervalWriter`, `StateTransfer`, `SplitBarrier`, `SplitSnapshots`. |
+| **Rebuild a damaged replica by an ordinary snapshot** | Chosen. It copies a whole arc for one block, but only beyond parity. |
+| Merge the replicas automatically if that loses nothing | Whether it does is known only after every owner is frozen, and a freeze stops the arc's writes. Left to the operator. |
+
+A retained range is stored as a partial snapshot with a negative id. 0.2.0 deletes those at its start. It must, because it would install a snapshot over their documents, so a rollback needs no new format.
+
+The earlier entry rejected a snapshot for a suspended replica because that discards its log, with entries that it has acknowledged. Now the log stays if it holds the snapshot's last entry.
+
+## Accepting a loss
+
+The cause of the reverted write was that two replicas evaluated one entry on different documents. So all owners freeze durably, the one that has applied the most is repaired, and the others take its snapshot.
+A decided transaction checks no condition again. Before a range is emptied, every owner saves what it can read there, also under marks and in retained ranges.
+We do not merge those documents into the arc: an owner that is behind cannot know whether they were deleted since.
+
+The entries after a gap in the log are saved at the start, as pending files, because the first checkpoint deletes them long before an operator decides.
+
+## The simulator
+
+`DeletionMonitor` sees each range deletion of each store, and demands a complete snapshot or a topology for every document in it. Twelve planted bugs of deletion, rebuild and salvage are caught by scripts.
+`DurabilityMonitor` no longer excuses anything after damage.
+
+- Wrong guess: that the injector could simply spare one owner of each arc. 4 of 1,000 seeds then failed. In the two that we read, the spared owner had left the arc or fallen behind the retained log.
+  So the injector is unchanged, and an operator salvages the stopped arcs. With damage forced on all owners, 250 seeds needed 66 salvages, and one emptied a range.
+- The monitor's only alarm in those 1,000 seeds was false. A starting node writes its first batch before the monitor has seen its topology.
+- The monitor first excused every deletion inside a retained range, and so missed a planted bug. It now excuses only those that a replica applies.
+
+## Open
+
+- An installation deletes the old documents after the last chunk, but up to 2 s before the new ones are durable. A crash in between leaves that node without a copy; the source had a whole one moments earlier.
+- A replica that is rebuilt before the store has marked its damage can be rebuilt a second time.
+- An arc whose every replica is lost does not continue from retained ranges. They can only be saved, and imported into another cluster.
