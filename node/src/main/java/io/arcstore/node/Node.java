@@ -210,8 +210,7 @@ public final class Node implements NodeEndpoint {
                         "node " + context.nodeId()
                                 + " holds a superseded history of the cluster; see 'arcstore status'"));
             case Request.Read read -> onRead(read, null, channel, responder);
-            case Request.TentativeRead tentative ->
-                onRead(tentative.read(), tentative.confirmingVoterId(), channel, responder);
+            case Request.TentativeRead tentative -> onRead(tentative.read(), tentative, channel, responder);
             case Request.Probe probe -> responder.accept(ConfirmingVoter.answerClientProbe(context, replicas, probe));
             case BackupRequest backup -> crossArc.onBackupRequest(backup, channel, responder);
             case Request.Write write -> writes.onWrite(write, responder);
@@ -346,14 +345,11 @@ public final class Node implements NodeEndpoint {
 
     private void onRead(
             Request.Read read,
-            @Nullable String clientConfirmingVoterId,
+            Request.@Nullable TentativeRead tentativeRead,
             ReplyChannel channel,
             Consumer<Response> responder) {
         reads.onRead(
-                read,
-                clientConfirmingVoterId,
-                channel,
-                read.root() == null ? responder : readLatency.observeRead(responder));
+                read, tentativeRead, channel, read.root() == null ? responder : readLatency.observeRead(responder));
     }
 
     private void onPeerRequest(Request request, ReplyChannel channel, Consumer<Response> responder) {

@@ -44,15 +44,24 @@ public sealed interface Request
     record Read(long arcId, long arcEpoch, @Nullable Position root, List<Scan> scans) implements Request {}
 
     /**
-     * A read whose sender also sends a {@link Probe} to {@code confirmingVoterId}. A leader that forms a quorum with that node answers with a
-     * {@link Response.TentativeResult}. Any other node treats it as {@code read}.
+     * A read whose sender also sends a {@link Probe} to {@code confirmingVoterId}. A voter that forms a quorum with that node may answer with a
+     * {@link Response.TentativeResult}. Otherwise it is treated as {@code read}.
+     *
+     * @param isLogProbed whether the probe names the root. If not, only a leader answers tentatively.
      */
     @Tag(43475)
-    record TentativeRead(Read read, String confirmingVoterId) implements Request {}
+    record TentativeRead(
+            Read read,
+            String confirmingVoterId,
+            @OptionalField(1) boolean isLogProbed) implements Request {}
 
-    /** Asks a confirming voter for a {@link Response.ProbeResult}. */
+    /**
+     * Asks a confirming voter for a {@link Response.ProbeResult}.
+     *
+     * @param position any position that the read scans, if the voter is to search its log for the root of that position
+     */
     @Tag(54028)
-    record Probe(long arcId) implements Request {}
+    record Probe(long arcId, @OptionalField(1) @Nullable Position position) implements Request {}
 
     /**
      * An atomic write inside the subtree of {@code root}; the leader answers with a {@link Response.WriteResult}.

@@ -47,15 +47,67 @@ public sealed interface Response
             implements Response {}
 
     /**
-     * A result that may be stale. It is linearizable only together with a {@link ProbeResult} for the same arc that was requested
-     * after the read began, has {@code confirmingVoterIncarnationId}, and has a term of at most {@code leaderTerm}.
+     * A result that may be stale. It is linearizable only if it {@link #isConfirmedBy} a probe of the same arc and root that was
+     * sent after the read began. The order of the two answers does not matter.
+     *
+     * <p>From a leader: a quorum had no higher term after the read began, so no later leader had committed anything by then.
+     *
+     * <p>From another voter: suppose that entries above {@code coveredIndex} which affect the root or change the arc were committed
+     * before the read began, and take the first. No membership lies between the two, so every quorum of the reader's applied
+     * membership has a voter that held this entry. The reader has applied all such entries that it held, so that is the probed
+     * voter, whose required index is then above {@code coveredIndex}.
+     *
+     * @param leaderTerm the term in which the reader leads and has committed an entry, or 0
+     * @param confirmingVoterIncarnationId the instance on the requested node that forms a quorum with the reader
+     * @param otherVoterIncarnationId another instance that does so, for a hedged probe, or 0
+     * @param coveredIndex if {@code leaderTerm} is 0, the applied index before the scan, at which no transaction locked the root
+     * @param isNodeSlow whether the node considers itself slower than its peers
      */
     @Tag(42069)
-    record TentativeResult(ReadResult result, long leaderTerm, long confirmingVoterIncarnationId) implements Response {}
+    record TentativeResult(
+            ReadResult result,
+            long leaderTerm,
+            long confirmingVoterIncarnationId,
+            @OptionalField(1) long otherVoterIncarnationId,
+            @OptionalField(2) long coveredIndex,
+            @OptionalField(3) boolean isNodeSlow)
+            implements Response {
+        public boolean isConfirmedBy(ProbeResult probe) {
+            return formsQuorumWith(probe)
+                    && (leaderTerm != 0
+                            ? probe.term() <= leaderTerm
+                            : probe.hasSearchedLog() && probe.requiredIndex() <= coveredIndex);
+        }
 
-    /** The replica instance on a confirming voter, and its term. The incarnation id is 0 if the node has no replica. */
+        public boolean formsQuorumWith(ProbeResult probe) {
+            return probe.hasReplica()
+                    && (probe.incarnationId() == confirmingVoterIncarnationId
+                            || probe.incarnationId() == otherVoterIncarnationId);
+        }
+    }
+
+    /**
+     * The replica instance on a confirming voter, and its term.
+     *
+     * @param incarnationId 0 if the node has no replica
+     * @param requiredIndex a positive upper bound of the entries in its log, committed or not, that affect the root or change the
+     *     arc. It is 0 for a probe without a position, and from a node of protocol 4.
+     * @param isNodeSlow whether the node considers itself slower than its peers
+     */
     @Tag(20830)
-    record ProbeResult(long incarnationId, long term) implements Response {}
+    record ProbeResult(
+            long incarnationId,
+            long term,
+            @OptionalField(1) long requiredIndex,
+            @OptionalField(2) boolean isNodeSlow) implements Response {
+        boolean hasReplica() {
+            return incarnationId != 0;
+        }
+
+        boolean hasSearchedLog() {
+            return requiredIndex != 0;
+        }
+    }
 
     /** The write is durable. Every document that it stored has {@code version}. */
     @Tag(42419)

@@ -39,6 +39,17 @@ abstract class ArcCall extends Call {
     /** Builds an attempt that is sent at once, or returns null to end the call with STALE_EPOCH. */
     abstract @Nullable Request createRequest(Arc arc);
 
+    /** Like {@link #createRequest}, for a call whose request depends on the {@code peer} that gets it. */
+    @Nullable
+    Request prepareAttempt(Arc arc, Route route, Peer peer, long nowNanos) {
+        return createRequest(arc);
+    }
+
+    /** Handles a response that is not an error. */
+    void onResult(Attempt attempt, Arc arc, Response response, long nowNanos) {
+        complete(arc, response);
+    }
+
     /** Returns the refusal that ends the call, or null to go on. */
     Response.@Nullable ErrorResponse resolveRefusal(Attempt attempt, Response.ErrorResponse errorResponse) {
         boolean mayHedgeSucceed = errorResponse.code() == ErrorCode.OVERLOADED && !pendingAttempts.isEmpty();
@@ -67,14 +78,15 @@ abstract class ArcCall extends Call {
     }
 
     @Override
-    final long advance(long nowNanos) {
+    long advance(long nowNanos) {
         Arc arc = findArc();
         boolean isFirstAttempt = lastArc == null;
         if (lastArc == null || arc.id() != lastArc.id() || arc.revision() != lastArc.revision()) {
             selection.clearRefusals();
         }
         lastArc = arc;
-        Peer peer = selection.selectPeer(this, context.table().getRoute(arc), nowNanos);
+        Route route = context.table().getRoute(arc);
+        Peer peer = selection.selectPeer(this, route, nowNanos);
         if (peer != null) {
             if (isFirstAttempt && peer.queue.isTooLong(getTimeoutNanos(), nowNanos)) {
                 complete(
@@ -83,7 +95,7 @@ abstract class ArcCall extends Call {
                                 ErrorCode.OVERLOADED, peer + " has more requests than it can answer in time"));
                 return deadlineNanos;
             }
-            Request request = createRequest(arc);
+            Request request = prepareAttempt(arc, route, peer, nowNanos);
             if (request == null) {
                 complete(arc, Response.ErrorResponse.of(ErrorCode.STALE_EPOCH, "arc " + arc.id() + " has changed"));
                 return deadlineNanos;
@@ -100,13 +112,16 @@ abstract class ArcCall extends Call {
     final void onResponse(Attempt attempt, Response response, long nowNanos) {
         Arc arc = Objects.requireNonNull(attempt.arc);
         Route route = context.table().getRoute(arc);
-        recordContact(attempt);
+        recordContact(attempt.peer);
         if (response instanceof Response.ErrorResponse errorResponse) {
             learnProgress(attempt, route, errorResponse.topologyEpoch(), errorResponse.appliedIndex(), nowNanos);
             learnRoutes(attempt, route, errorResponse);
             hasUnansweredAttempt |= errorResponse.code() == ErrorCode.OUTCOME_UNKNOWN;
             lastProblem = attempt.peer + " answered " + errorResponse.code() + ": " + errorResponse.message();
             selection.onRefusal(this, attempt.peer, nowNanos);
+            if (target == ArcTarget.ANY_OWNER && isLeadershipDoubtful(errorResponse.code())) {
+                route.excludePeer(attempt.peer, nowNanos);
+            }
             Response.ErrorResponse outcome = resolveRefusal(attempt, errorResponse);
             if (outcome != null) {
                 complete(arc, outcome);
@@ -126,7 +141,7 @@ abstract class ArcCall extends Call {
             learnProgress(attempt, route, result.topologyEpoch(), result.appliedIndex(), nowNanos);
         }
         selection.onResult(attempt, response, route, nowNanos);
-        complete(arc, response);
+        onResult(attempt, arc, response, nowNanos);
     }
 
     @Override
@@ -134,7 +149,7 @@ abstract class ArcCall extends Call {
         lastProblem = attempt.peer.describeFailure(mayHaveArrived);
         if (mayHaveArrived) {
             hasUnansweredAttempt |= attempt.canTakeEffect();
-            recordContact(attempt);
+            recordContact(attempt.peer);
         }
     }
 
@@ -185,15 +200,15 @@ abstract class ArcCall extends Call {
         return code == ErrorCode.NOT_OWNER || code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN;
     }
 
-    private void recordContact(Attempt attempt) {
-        String nodeId = attempt.peer.nodeId;
+    final void recordContact(Peer peer) {
+        String nodeId = peer.nodeId;
         if (nodeId != null && !contactedNodes.contains(nodeId)) {
             contactedNodes.add(nodeId);
         }
     }
 
-    private void complete(Arc arc, Response response) {
-        pendingAttempts.forEach(this::recordContact);
+    void complete(Arc arc, Response response) {
+        pendingAttempts.forEach(attempt -> recordContact(attempt.peer));
         dispatcher.finish(this);
         callback.accept(new ArcReply(arc, response, contactedNodes));
     }

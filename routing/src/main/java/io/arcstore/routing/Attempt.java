@@ -17,7 +17,8 @@ final class Attempt {
     /** The number of pending attempts at the peer when this one was sent, itself included. */
     int queueLength;
 
-    boolean hasMarkedPeerSlow;
+    /** The score that judges this attempt, once a sweep has found it unanswered after the hedge delay. */
+    private @Nullable TailScore lateScore;
 
     Attempt(long callId, Call call, Peer peer, Request request, @Nullable Arc arc, long sentNanos) {
         this.callId = callId;
@@ -30,5 +31,25 @@ final class Attempt {
 
     boolean canTakeEffect() {
         return !(request instanceof Request.Write write) || write.canTakeEffect();
+    }
+
+    boolean isLate() {
+        return lateScore != null;
+    }
+
+    void markLate(TailScore score) {
+        lateScore = score;
+    }
+
+    /** Counts the attempt as slow if it is late, because its call has usually got the answer of a hedge. */
+    void recordAbandonment(long nowNanos) {
+        if (lateScore != null) {
+            lateScore.recordAttempt(TailScore.SLOW, nowNanos);
+        }
+    }
+
+    /** Returns when to consider a hedge: after {@code delayNanos}, and then at growing intervals. */
+    long getNextCheckNanos(long delayNanos, long nowNanos) {
+        return Math.max(sentNanos + delayNanos, nowNanos + (nowNanos - sentNanos) / 16);
     }
 }

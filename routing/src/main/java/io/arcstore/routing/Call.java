@@ -21,8 +21,12 @@ abstract class Call {
     boolean isFinished;
 
     Call(Dispatcher dispatcher, long timeoutNanos) {
+        this(dispatcher, dispatcher.getNanos(), timeoutNanos);
+    }
+
+    Call(Dispatcher dispatcher, long startNanos, long timeoutNanos) {
         this.dispatcher = dispatcher;
-        this.startNanos = dispatcher.getNanos();
+        this.startNanos = startNanos;
         this.deadlineNanos = startNanos + Math.min(timeoutNanos, MAX_TIMEOUT_NANOS);
     }
 
@@ -51,6 +55,10 @@ abstract class Call {
             }
         }
         return null;
+    }
+
+    final Attempt getNewestAttempt() {
+        return pendingAttempts.get(pendingAttempts.size() - 1);
     }
 
     final long getTimeoutNanos() {

@@ -1,6 +1,7 @@
 package io.arcstore.routing;
 
 import io.arcstore.model.AccessToken;
+import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Refreshes the topology and pings unhealthy peers. Calls trigger both, so an idle router sends nothing. */
+/** Refreshes the topology, scores peers and pings unhealthy ones. Calls trigger all of that, so an idle router sends nothing. */
 final class ClusterMonitor {
     private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -27,15 +28,14 @@ final class ClusterMonitor {
 
     private final Dispatcher dispatcher;
     private final RouteTable table;
-    private final HedgePolicy hedgePolicy;
+    private final LatencyBaseline baseline = new LatencyBaseline();
     private final RandomGenerator random;
     private long nextRefreshNanos;
     private int fruitlessRefreshCount;
 
-    ClusterMonitor(Dispatcher dispatcher, RouteTable table, HedgePolicy hedgePolicy, RandomGenerator random) {
+    ClusterMonitor(Dispatcher dispatcher, RouteTable table, RandomGenerator random) {
         this.dispatcher = dispatcher;
         this.table = table;
-        this.hedgePolicy = hedgePolicy;
         this.random = random;
     }
 
@@ -93,8 +93,39 @@ final class ClusterMonitor {
                 failure -> onEnd.run()));
     }
 
+    /**
+     * Returns whether the pending {@code attempt} is late, which {@code score} then records. It is late after
+     * {@code delayNanos}, or together with an older attempt on a connection that has become silent.
+     */
+    boolean checkLateness(Attempt attempt, TailScore score, long delayNanos, long nowNanos) {
+        Peer peer = attempt.peer;
+        if (!attempt.isLate()
+                && dispatcher.isSweeping()
+                && (nowNanos - attempt.sentNanos >= delayNanos || peer.hasBecomeSilentAfter(attempt.sentNanos))) {
+            attempt.markLate(score);
+            boolean wasSilent = peer.isSilent();
+            peer.onLateAttempt(attempt.sentNanos, nowNanos);
+            if (peer.isSilent() && !wasSilent) {
+                dispatcher.wakeCallsAt(peer);
+            }
+            pingIfUnhealthy(peer, nowNanos);
+        }
+        return attempt.isLate();
+    }
+
+    void recordRead(Attempt attempt, long nowNanos) {
+        long latencyNanos = nowNanos - attempt.sentNanos;
+        attempt.peer.recordSlowness(attempt.peer.readScore, baseline.getSlowness(latencyNanos), nowNanos);
+        baseline.recordRead(latencyNanos, nowNanos);
+    }
+
+    /** Records an answer from memory. */
+    void recordProbe(Peer peer, long latencyNanos, long nowNanos) {
+        peer.recordSlowness(peer.probeScore, baseline.getSlowness(latencyNanos), nowNanos);
+    }
+
     void pingIfUnhealthy(Peer peer, long nowNanos) {
-        if (peer.needsPing(nowNanos)) {
+        if (peer.admitPing(nowNanos)) {
             ping(peer, nowNanos);
         }
     }
@@ -105,16 +136,20 @@ final class ClusterMonitor {
             return;
         }
         peer.nextPingNanos = IN_PROGRESS;
-        Request request = table.createTopologyRequest();
+        Request request = peer.isReportedSlow && !peer.isDown()
+                ? new Request.Probe(Arc.CONTROLLER_ID, null)
+                : table.createTopologyRequest();
         dispatcher.start(new DirectCall(dispatcher, peer, request, PING_TIMEOUT_NANOS, response -> {
             long endNanos = dispatcher.getNanos();
             peer.nextPingNanos = endNanos + (peer.isDown() ? RECONNECT_INTERVAL_NANOS : PING_INTERVAL_NANOS);
             if (response instanceof Response.TopologyResult result) {
                 acceptDelta(peer, result.delta());
-                if (endNanos - nowNanos <= hedgePolicy.getDelayNanos()) {
-                    peer.onTimelyPing(endNanos);
-                }
+            } else if (response instanceof Response.ProbeResult result) {
+                peer.isReportedSlow = result.isNodeSlow();
+            } else {
+                return;
             }
+            recordProbe(peer, endNanos - nowNanos, endNanos);
         }));
     }
 

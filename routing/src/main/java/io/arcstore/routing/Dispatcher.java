@@ -5,11 +5,12 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -34,10 +35,13 @@ final class Dispatcher {
     /** The next to wake comes first, so a sweep costs nothing for the calls that are not due. */
     private final NavigableSet<Call> waitingCalls = new TreeSet<>(Call::compareWakeOrder);
 
+    private final Queue<Call> dueCalls = new ArrayDeque<>();
+
     private long callCount;
     private long nextCallId;
     private long sweepNanos = NEVER;
     private boolean wasSweepPostponed;
+    private boolean isSweeping;
     private boolean isClosed;
 
     /** An unanswered attempt of a call that no longer needs it. It still occupies the queue of its peer. */
@@ -57,8 +61,29 @@ final class Dispatcher {
     }
 
     void start(Call call) {
-        call.sequenceNumber = ++callCount;
-        advance(call, call.startNanos);
+        start(call, call.startNanos);
+    }
+
+    /** Starts {@code call}, or advances it if it has been started. */
+    void start(Call call, long nowNanos) {
+        if (call.sequenceNumber == 0) {
+            call.sequenceNumber = ++callCount;
+        }
+        advance(call, nowNanos);
+    }
+
+    /** Returns whether the timer is waking calls. Only then have all responses that have arrived been delivered. */
+    boolean isSweeping() {
+        return isSweeping;
+    }
+
+    /** Makes the current sweep also advance every call that has an attempt pending at {@code peer}. */
+    void wakeCallsAt(Peer peer) {
+        for (Attempt attempt : attempts.values()) {
+            if (attempt.peer == peer) {
+                dueCalls.add(attempt.call);
+            }
+        }
     }
 
     void send(Call call, Peer peer, Request request, @Nullable Arc arc, long nowNanos) {
@@ -74,6 +99,7 @@ final class Dispatcher {
     void abandonAttempts(Call call) {
         for (Attempt attempt : call.pendingAttempts) {
             attempts.remove(attempt.callId);
+            attempt.recordAbandonment(getNanos());
             abandonedAttempts.put(attempt.callId, new Abandoned(attempt.peer, attempt.sentNanos, attempt.queueLength));
         }
         call.pendingAttempts.clear();
@@ -168,7 +194,8 @@ final class Dispatcher {
         }
     }
 
-    private void advance(Call call, long nowNanos) {
+    /** Lets {@code call}, which has been started, make the attempt that is due. */
+    void advance(Call call, long nowNanos) {
         if (call.isFinished) {
             return;
         }
@@ -210,7 +237,6 @@ final class Dispatcher {
             return;
         }
         expireAbandonedAttempts(nowNanos);
-        List<Call> dueCalls = new ArrayList<>();
         for (Call call : waitingCalls) {
             if (call.wakeNanos > nowNanos) {
                 scheduleSweep(call.wakeNanos, nowNanos);
@@ -218,6 +244,10 @@ final class Dispatcher {
             }
             dueCalls.add(call);
         }
-        dueCalls.forEach(call -> advance(call, nowNanos));
+        isSweeping = true;
+        while (!dueCalls.isEmpty()) {
+            advance(dueCalls.remove(), nowNanos);
+        }
+        isSweeping = false;
     }
 }

@@ -6,18 +6,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * One address and its health.
  *
- * <p>A peer is <em>down</em> from a connection failure until its next answer, and gets only pings. It is <em>slow</em>
- * from a stalled read until it answers a ping in time, but at least for a penalty, and reads prefer other owners. The
- * penalty grows while no read succeeds in between, as on a node that reaches clients but not its confirming voters. A slow peer
- * that has stopped answering altogether is also <em>silent</em>, until its next answer.
+ * <p>A peer is <em>down</em> from a connection failure until its next answer, and gets only pings. It is <em>stalled</em> from
+ * a late attempt, during which it answered nothing else in time, until its next timely answer. Reads then prefer other
+ * owners, so that answer is usually to a ping. A stalled peer that has stopped answering altogether is also <em>silent</em>,
+ * until its next answer.
  */
 final class Peer {
-    private static final long MIN_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final int PENALTY_GROWTH = 4;
+    private static final long MIN_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     final String address;
     final QueueEstimate queue = new QueueEstimate();
+    final TailScore readScore = new TailScore();
+
+    /** The score of probes, which a node answers from memory. */
+    final TailScore probeScore = new TailScore();
 
     @Nullable
     String nodeId;
@@ -30,17 +33,20 @@ final class Peer {
     /** Whether its last topology belonged to a superseded history. It then counts as down. */
     boolean isForked;
 
-    /** The mean latency of recent probes and tentative reads, which involve no other node. */
-    long meanRoundTripNanos;
+    /** Whether the node has called itself slower than its peers, in its last tentative result or probe result. */
+    boolean isReportedSlow;
+
+    /** Whether its score has turned a read away since its last ping. Pings then keep the score current. */
+    boolean isAvoided;
 
     private long lastAnswerNanos = -1;
-    private long lastTimelyReadNanos = -1;
+    private long lastTimelyAnswerNanos = -1;
+    private long silenceDetectionNanos;
     private boolean isDown;
-    private boolean isSlow;
+    private boolean isStalled;
     private boolean isSilent;
-    private long penaltyNanos;
-    private long penaltyEndNanos;
-    private boolean hasReadSinceRecovery = true;
+    private long recoveryPingNanos;
+    private long recoveryPingIntervalNanos = MIN_PING_INTERVAL_NANOS;
 
     Peer(String address) {
         this.address = address;
@@ -54,15 +60,11 @@ final class Peer {
         isSilent = false;
     }
 
-    void onTimelyRead(long nowNanos) {
-        lastTimelyReadNanos = nowNanos;
-        hasReadSinceRecovery = true;
-    }
-
-    void onTimelyPing(long nowNanos) {
-        if (isSlow && nowNanos >= penaltyEndNanos) {
-            isSlow = false;
-            hasReadSinceRecovery = false;
+    void recordSlowness(TailScore score, double slowness, long nowNanos) {
+        score.recordAttempt(slowness, nowNanos);
+        if (slowness == 0) {
+            lastTimelyAnswerNanos = nowNanos;
+            isStalled = false;
         }
     }
 
@@ -70,35 +72,44 @@ final class Peer {
         isDown = true;
     }
 
-    void markSlow(long nowNanos, long silenceNanos) {
-        isSilent |= nowNanos - lastAnswerNanos >= silenceNanos;
-        if (!isSlow) {
-            isSlow = true;
-            penaltyNanos = hasReadSinceRecovery
-                    ? MIN_PENALTY_NANOS
-                    : Math.min(PENALTY_GROWTH * penaltyNanos, MAX_PENALTY_NANOS);
-            penaltyEndNanos = nowNanos + penaltyNanos;
+    /** Takes note that the attempt that was sent at {@code sentNanos} is late. */
+    void onLateAttempt(long sentNanos, long nowNanos) {
+        if (!isStalled && lastTimelyAnswerNanos <= sentNanos) {
+            isStalled = true;
+            recoveryPingNanos = nowNanos;
+            recoveryPingIntervalNanos = MIN_PING_INTERVAL_NANOS;
+        }
+        if (!isSilent && lastAnswerNanos <= sentNanos) {
+            isSilent = true;
+            silenceDetectionNanos = nowNanos;
         }
     }
 
-    boolean needsPing(long nowNanos) {
-        return isDown() || isSilent || (isSlow && nowNanos >= penaltyEndNanos);
+    /** Returns whether the peer is silent, and was found to be so after {@code nanos}. */
+    boolean hasBecomeSilentAfter(long nanos) {
+        return isSilent && silenceDetectionNanos > nanos;
     }
 
-    /** Returns 0 for a healthy peer, and more the less likely it is to answer a read in time. */
-    long getReadCost(Call call, long nowNanos) {
-        if (isSilent) {
-            return Long.MAX_VALUE;
+    /** Returns whether a ping is due. The intervals grow for a peer that still answers, so that many clients do not add to its load. */
+    boolean admitPing(long nowNanos) {
+        if (isDown() || isSilent) {
+            return true;
+        } else if (!(isStalled || isReportedSlow || isAvoided)
+                || nowNanos < Math.max(recoveryPingNanos, nextPingNanos)) {
+            return false;
         }
-        return queue.isTooLong(call.getTimeoutNanos(), nowNanos) ? MAX_PENALTY_NANOS + 1 : isSlow ? penaltyNanos : 0;
+        isAvoided = false;
+        recoveryPingNanos = nowNanos + recoveryPingIntervalNanos;
+        recoveryPingIntervalNanos = Math.min(2 * recoveryPingIntervalNanos, MAX_PING_INTERVAL_NANOS);
+        return true;
     }
 
     boolean isDown() {
         return isDown || isForked;
     }
 
-    boolean isSlow() {
-        return isSlow;
+    boolean isStalled() {
+        return isStalled;
     }
 
     boolean isSilent() {
@@ -111,10 +122,6 @@ final class Peer {
 
     long getLastAnswerNanos() {
         return lastAnswerNanos;
-    }
-
-    long getLastTimelyReadNanos() {
-        return lastTimelyReadNanos;
     }
 
     String describeFailure(boolean mayHaveArrived) {

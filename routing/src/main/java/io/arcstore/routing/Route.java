@@ -2,10 +2,13 @@ package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of one arc. Only the descriptor and the low watermark affect correctness; the rest are hints. */
 final class Route {
+    private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** The newest known descriptor with this id. */
     Arc arc;
     /** The highest log index of the arc that a response or its descriptor has shown. */
@@ -16,15 +19,19 @@ final class Route {
 
     @Nullable
     String leader;
-    /** The owner that reads try first: the leader, unless that has refused a read. */
-    @Nullable
-    String reader;
     /** The preferred leader in the topology that the hints were last reset from. */
     @Nullable
     String preferredLeader;
     /** The owners, then the other nodes that may have a replica; null until computed for the current descriptor. */
     @Nullable
     List<Peer> candidates;
+
+    /** The candidates in the order in which reads prefer them; null until computed for the current descriptor. */
+    @Nullable
+    List<Peer> readOrder;
+
+    /** Whether the score of the first peer of {@link #readOrder} has moved the reads to another. */
+    boolean isFirstReaderAvoided;
 
     /** When a call last asked a node other than the believed leader. It limits all calls to the arc together. */
     long lastPollNanos = Long.MIN_VALUE / 2;
@@ -35,6 +42,9 @@ final class Route {
     /** The mean latency of the reads that an owner of this arc coordinated across arcs; other reads count as 0. */
     long crossArcLatencyNanos;
 
+    private @Nullable Peer excludedPeer;
+    private long exclusionEndNanos;
+
     Route(Arc arc) {
         this.arc = arc;
         // A child arc inherits the evictions of its parent, so a low watermark of 0 would cost the first writes a
@@ -44,13 +54,23 @@ final class Route {
 
     void setLeader(@Nullable String nodeId) {
         leader = nodeId;
-        reader = nodeId;
+    }
+
+    /** Makes reads avoid {@code peer} for a while, because it has no usable replica of this arc. */
+    void excludePeer(@Nullable Peer peer, long nowNanos) {
+        excludedPeer = peer;
+        exclusionEndNanos = nowNanos + EXCLUSION_NANOS;
+    }
+
+    boolean isExcluded(Peer peer, long nowNanos) {
+        return peer == excludedPeer && nowNanos < exclusionEndNanos;
     }
 
     void updateDescriptor(Arc descriptor) {
         if (descriptor.revision() > arc.revision()) {
             arc = descriptor;
             candidates = null;
+            readOrder = null;
             if (leader == null || !descriptor.owners().contains(leader)) {
                 setLeader(null);
             }

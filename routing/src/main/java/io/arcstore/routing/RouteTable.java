@@ -11,6 +11,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.Request;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -189,6 +190,26 @@ final class RouteTable {
         return route.candidates;
     }
 
+    /**
+     * Returns the candidates with the preferred leader first. The order does not follow elections and is the same in all
+     * clients, so a root stays in one cache. It varies by arc, so that the other owners share the reads of an avoided node.
+     */
+    List<Peer> getReadOrder(Route route) {
+        if (route.readOrder == null) {
+            List<Peer> peers = new ArrayList<>(getCandidates(route));
+            List<Peer> owners =
+                    peers.subList(0, Math.min(peers.size(), route.arc.owners().size()));
+            int firstIndex = owners.indexOf(
+                    findMemberPeer(route.preferredLeader == null ? route.leader : route.preferredLeader));
+            Collections.rotate(owners, -Math.max(0, firstIndex));
+            if (owners.size() > 2) {
+                Collections.rotate(owners.subList(1, owners.size()), Long.bitCount(route.arc.id() - 1));
+            }
+            route.readOrder = peers;
+        }
+        return route.readOrder;
+    }
+
     Peer getPeer(String address) {
         return peersByAddress.computeIfAbsent(address, Peer::new);
     }
@@ -240,6 +261,7 @@ final class RouteTable {
 
     private void updateFromTopology(Route route) {
         route.candidates = null;
+        route.readOrder = null;
         Placement placement = getTopology().findPlacement(route.arc.id());
         if (placement == null) {
             return;

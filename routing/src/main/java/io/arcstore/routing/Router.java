@@ -14,7 +14,6 @@ import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,7 +35,6 @@ public final class Router {
     private final Dispatcher dispatcher;
     private final RouteTable table;
     private final RouterContext context;
-    private final ConfirmingVoterPolicy confirmingVoterPolicy;
     private final long clientId;
     private long writeCount;
     private long captureCount;
@@ -49,10 +47,8 @@ public final class Router {
     public Router(Scheduler scheduler, RandomGenerator random, RequestSender sender, List<String> seeds) {
         this.dispatcher = new Dispatcher(scheduler, random, sender);
         this.table = new RouteTable(seeds);
-        HedgePolicy hedgePolicy = new HedgePolicy();
-        this.context = new RouterContext(
-                dispatcher, table, hedgePolicy, new ClusterMonitor(dispatcher, table, hedgePolicy, random));
-        this.confirmingVoterPolicy = new ConfirmingVoterPolicy(context);
+        this.context =
+                new RouterContext(dispatcher, table, new HedgePolicy(), new ClusterMonitor(dispatcher, table, random));
         this.clientId = random.nextLong();
     }
 
@@ -337,12 +333,6 @@ public final class Router {
             onSuccess.accept(new Page(table.getEpoch(), List.of(), plan.createResults(List.of())));
             return;
         }
-        Supplier<Arc> arcFinder = () -> {
-            Arc enclosing = table.findEnclosing(plan.scans(), Scan::interval);
-            return enclosing != null ? enclosing : table.getContaining(plan.root());
-        };
-        Function<Arc, Request.Read> readFactory =
-                arc -> new Request.Read(arc.id(), arc.getEpoch(), plan.root(), plan.scans());
         Consumer<ArcReply> callback = reply -> {
             if (reply.response() instanceof Response.ReadResult result) {
                 onSuccess.accept(new Page(
@@ -353,17 +343,10 @@ public final class Router {
                 onFailure.accept(createFailure(reply.response()));
             }
         };
-        Peer confirmingVoter = confirmingVoterPolicy.selectConfirmingVoter(arcFinder);
-        if (confirmingVoter == null) {
-            dispatcher.start(new IdempotentCall(
-                    context, ArcTarget.ANY_OWNER, arcFinder, readFactory::apply, timeoutNanos, callback));
-        } else {
-            new ConfirmingVoterCall(context, confirmingVoter, arcFinder, readFactory, timeoutNanos, callback)
-                    .startRead();
-        }
+        dispatcher.start(new ReadCall(context, plan, timeoutNanos, callback));
     }
 
-    static List<String> mergeNodes(List<String> reported, List<String> contacted) {
+    private static List<String> mergeNodes(List<String> reported, List<String> contacted) {
         return reported.containsAll(contacted)
                 ? reported
                 : Stream.concat(reported.stream(), contacted.stream())

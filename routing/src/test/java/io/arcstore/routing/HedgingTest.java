@@ -14,13 +14,13 @@ class HedgingTest {
     private final RouterFixture fixture = new RouterFixture();
 
     @Test
-    void timelyReadContactsOnlyTheLeaderAndLeavesNoTimer() {
+    void timelyReadContactsTwoOwnersAndLeavesNoTimer() {
         Completion<Page> read = startRead();
         fixture.advanceMillis(2);
         fixture.answerRead(fixture.takeRequest("n1"));
         fixture.advanceMillis(1000);
 
-        assertThat(read.getResult().nodes()).containsExactly("n1");
+        assertThat(read.getResult().nodes()).containsExactly("n1", "n3");
         assertThat(fixture.sent).isEmpty();
         assertThat(fixture.hasTimers()).isFalse();
     }
@@ -33,7 +33,7 @@ class HedgingTest {
         fixture.answerRead(fixture.takeRequest("n2"));
         fixture.answerRead(first);
 
-        assertThat(read.getResult().nodes()).containsExactlyInAnyOrder("n1", "n2");
+        assertThat(read.getResult().nodes()).containsExactlyInAnyOrder("n1", "n2", "n3");
     }
 
     @Test

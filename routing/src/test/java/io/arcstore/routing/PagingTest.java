@@ -150,7 +150,7 @@ class PagingTest {
             fixture.advanceMillis(1);
             while (!fixture.sent.isEmpty()) {
                 Sent request = fixture.sent.remove();
-                fixture.sendResponse(request, serveRead((Request.Read) request.request()));
+                fixture.sendResponse(request, serveRead(request.asRead()));
             }
         }
         return call.getResult();

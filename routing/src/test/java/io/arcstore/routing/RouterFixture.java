@@ -24,17 +24,22 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScanResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
  * A router on a manual clock. The cluster starts with one arc on n1, n2 and n3, led by n1. Nodes that are not paused
- * answer topology requests by themselves; every other request waits in {@link #sent} for the test.
+ * answer topology requests and probes by themselves; every other request waits in {@link #sent} for the test.
  */
 final class RouterFixture extends ManualScheduler {
     static final int TIMEOUT_MILLIS = 3000;
@@ -42,12 +47,26 @@ final class RouterFixture extends ManualScheduler {
     static final List<String> OWNERS = List.of("n1", "n2", "n3");
     static final Arc ARC = Arc.createInitial(1, new Extent(Interval.ALL, null), OWNERS);
 
+    static final long APPLIED_INDEX = 1;
+
     final Queue<Sent> sent = new ArrayDeque<>();
     final Set<String> pausedNodes = new HashSet<>();
+    final Set<String> slowNodes = new HashSet<>();
+    final List<String> probedNodes = new ArrayList<>();
+
+    /** Replaces the answer of a node to probes, which otherwise confirms every tentative result. */
+    final Map<String, Response.ProbeResult> probeResults = new HashMap<>();
+
+    ToLongFunction<String> roundTripNanos = node -> 0;
+    Consumer<Sent> requestListener = sent::add;
     final Router router = new Router(this, new SplittableRandom(1), this::recordRequest, List.of("n1:1"));
     Topology topology = createTopology(1, ARC);
 
     record Sent(String node, long callId, Request request) {
+        Request.Read asRead() {
+            return request instanceof Request.TentativeRead tentative ? tentative.read() : (Request.Read) request;
+        }
+
         Request.Write asWrite() {
             return (Request.Write) request;
         }
@@ -132,18 +151,58 @@ final class RouterFixture extends ManualScheduler {
     }
 
     void answerRead(Sent request) {
+        sendResponse(request, createReadResult(request));
+    }
+
+    /** Answers as a follower. */
+    void answerTentatively(Sent request) {
+        List<Long> voterIds = OWNERS.stream()
+                .filter(node -> !node.equals(request.node()))
+                .map(RouterFixture::getIncarnationId)
+                .toList();
         sendResponse(
                 request,
-                new Response.ReadResult(1, 1, List.of(request.node()), List.of(new ScanResult(List.of(), false))));
+                new Response.TentativeResult(
+                        createReadResult(request),
+                        0,
+                        voterIds.get(0),
+                        voterIds.get(1),
+                        APPLIED_INDEX,
+                        slowNodes.contains(request.node())));
+    }
+
+    static long getIncarnationId(String node) {
+        return OWNERS.indexOf(node) + 1L;
+    }
+
+    private static Response.ReadResult createReadResult(Sent request) {
+        List<String> nodes = request.request() instanceof Request.TentativeRead tentative
+                ? List.of(request.node(), tentative.confirmingVoterId())
+                : List.of(request.node());
+        return new Response.ReadResult(1, APPLIED_INDEX, nodes, List.of(new ScanResult(List.of(), false)));
     }
 
     private void recordRequest(String address, String nodeId, long callId, Request request) {
         String node = address.substring(0, address.indexOf(':'));
-        if (!(request instanceof Request.GetTopology get)) {
-            sent.add(new Sent(node, callId, request));
-        } else if (!pausedNodes.contains(node)) {
-            defer(() ->
-                    router.onResponse(callId, new Response.TopologyResult(topology.getDeltaSince(get.baseEpoch()))));
+        if (request instanceof Request.GetTopology get) {
+            answerFromMemory(node, callId, () -> new Response.TopologyResult(topology.getDeltaSince(get.baseEpoch())));
+        } else if (request instanceof Request.Probe) {
+            probedNodes.add(node);
+            answerFromMemory(
+                    node,
+                    callId,
+                    () -> probeResults.getOrDefault(
+                            node,
+                            new Response.ProbeResult(
+                                    getIncarnationId(node), 1, APPLIED_INDEX, slowNodes.contains(node))));
+        } else {
+            requestListener.accept(new Sent(node, callId, request));
+        }
+    }
+
+    private void answerFromMemory(String node, long callId, Supplier<Response> response) {
+        if (!pausedNodes.contains(node)) {
+            schedule(roundTripNanos.applyAsLong(node), () -> router.onResponse(callId, response.get()));
         }
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One well-formed instance of every type of {@link Request}, so that a new type cannot escape the tests. */
 final class SampleRequests {
-    private static final Position POSITION = PositionCodec.encode(Coordinate.parse("users/1"), RootDepths.DEFAULT);
+    static final Position POSITION = PositionCodec.encode(Coordinate.parse("users/1"), RootDepths.DEFAULT);
     private static final Map<Type, Object> SAMPLES = Map.of(
             long.class,
             1L,

@@ -129,6 +129,16 @@ class SecurityIT {
     }
 
     @Test
+    void probeOfAPositionOutsideThePrefixesIsRefused() {
+        try (ArcstoreClient client = ArcstoreClient.open(getOptions(prefixToken))) {
+            assertThat(client.callNode(file.seeds().getFirst(), new Request.Probe(1, SampleRequests.POSITION), TIMEOUT))
+                    .isInstanceOfSatisfying(
+                            Response.ErrorResponse.class,
+                            error -> assertThat(error.code()).isEqualTo(ErrorCode.FORBIDDEN));
+        }
+    }
+
+    @Test
     void peerRequestsAreRefusedEvenFromTheRootToken() {
         assertThat(findUnrefusedRequests(
                         getOptions(file.token()),

@@ -22,6 +22,9 @@ public final class ConfirmingVoter {
     /** How far back a log is searched for entries that affect a read. */
     static final int MAX_SCANNED_ENTRIES = 2048;
 
+    /** How many committed entries the probe of a client searches. It rejects the result of a reader that lags further. */
+    private static final int MAX_READER_LAG_ENTRIES = 32;
+
     private static final ProbeAnswer NO_REPLICA = new ProbeAnswer(Voter.DEMOTED, 0, 0, 0, 0);
 
     private ConfirmingVoter() {}
@@ -39,13 +42,25 @@ public final class ConfirmingVoter {
     }
 
     public static Response answerClientProbe(NodeContext context, ReplicaRegistry replicas, Request.Probe probe) {
-        context.counters().increment(Counter.READ_CONFIRMATIONS);
+        if (probe.arcId() != Arc.CONTROLLER_ID) {
+            context.counters().increment(Counter.READ_CONFIRMATIONS);
+        }
+        boolean isNodeSlow = context.peers().isSlow(context.nodeId());
         ArcReplica replica = replicas.find(probe.arcId());
-        return replica == null
-                ? new Response.ProbeResult(Voter.DEMOTED, 0)
-                : new Response.ProbeResult(
-                        replica.getRaft().getSelf().incarnationId(),
-                        replica.getRaft().getTerm());
+        if (replica == null) {
+            return new Response.ProbeResult(Voter.DEMOTED, 0, 0, isNodeSlow);
+        }
+        RaftNode raft = replica.getRaft();
+        long requiredIndex = probe.position() == null
+                ? 0
+                : findRequiredIndex(raft.getLog(), probe.position().getRootHash());
+        return new Response.ProbeResult(raft.getSelf().incarnationId(), raft.getTerm(), requiredIndex, isNodeSlow);
+    }
+
+    /** The client does not know the reader's applied index yet, so all entries below the searched ones count as affecting. */
+    private static long findRequiredIndex(RaftLog log, long rootHash) {
+        long lastUnsearchedIndex = Math.max(1, log.getCommitIndex() - MAX_READER_LAG_ENTRIES);
+        return Math.max(lastUnsearchedIndex, log.findLastAffecting(rootHash, lastUnsearchedIndex, MAX_SCANNED_ENTRIES));
     }
 
     private static ProbeAnswer answerQuery(RaftNode raft, ProbeQuery query) {

@@ -45,6 +45,12 @@ public abstract class ReadBarrier {
     @Nullable
     Voter clientConfirmingVoter;
 
+    /** Another voter instance that forms a quorum with this replica, or 0. */
+    long otherVoterIncarnationId;
+
+    /** The applied index at which the barrier last passed. A scan that starts then may miss any later entry. */
+    long passedIndex;
+
     long changeCount;
     long requiredIndex;
 
@@ -66,11 +72,26 @@ public abstract class ReadBarrier {
         return null;
     }
 
+    /** Returns whether the client's probe searches the log, which the result of a follower needs. */
+    protected boolean isLogProbedByClient() {
+        return false;
+    }
+
     /** Returns {@code result}, as a tentative one if the barrier has passed on the condition that the client's confirming voter confirms it. */
-    protected final Response createResponse(Response.ReadResult result) {
+    protected final Response createResponse(Response.ReadResult result, boolean isNodeSlow) {
         return clientConfirmingVoter == null
                 ? result
-                : new Response.TentativeResult(result, leaderTerm, clientConfirmingVoter.incarnationId());
+                : new Response.TentativeResult(
+                        result,
+                        leaderTerm,
+                        clientConfirmingVoter.incarnationId(),
+                        otherVoterIncarnationId,
+                        getCoveredIndex(),
+                        isNodeSlow);
+    }
+
+    private long getCoveredIndex() {
+        return leaderTerm == 0 ? passedIndex : 0;
     }
 
     protected final ArcReplica getReplica() {

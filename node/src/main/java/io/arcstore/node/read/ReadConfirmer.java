@@ -40,7 +40,7 @@ public final class ReadConfirmer {
     private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
     private static final int MAX_PROBING_BARRIERS = 16_384;
-    private static final int BEST_CONFIRMING_VOTER_SCORE = 3;
+    private static final int BEST_CONFIRMING_VOTER_SCORE = 4;
     private static final long ANY_INCARNATION_ID = Voter.DEMOTED;
 
     private final NodeContext context;
@@ -201,24 +201,36 @@ public final class ReadConfirmer {
         advance(barrier);
     }
 
-    /** Counts the voter that the client probes as confirmed, if this node leads and forms a quorum with that voter. */
+    /**
+     * Counts the voter that the client probes as confirmed, if this replica forms a quorum with it. A follower with an
+     * uncommitted entry for the root probes by itself, because the answer may carry the commit index.
+     */
     private void delegateProbeToClient(ReadBarrier barrier) {
         barrier.clientConfirmingVoter = null;
+        barrier.otherVoterIncarnationId = 0;
         String confirmingVoterId = barrier.findClientConfirmingVoterId();
-        if (confirmingVoterId == null || barrier.leaderTerm == 0) {
+        if (confirmingVoterId == null
+                || (barrier.leaderTerm == 0
+                        && (!barrier.isLogProbedByClient()
+                                || barrier.requiredIndex
+                                        > barrier.replica.getRaft().getLog().getCommitIndex()))) {
             return;
         }
         Membership membership = Objects.requireNonNull(barrier.membership);
-        for (Voter confirmingVoter : membership.voters()) {
-            int voters =
-                    confirmingVoter.isDemoted() || !confirmingVoter.nodeId().equals(confirmingVoterId)
-                            ? 0
-                            : findVoterBits(barrier, confirmingVoterId, confirmingVoter.incarnationId());
-            if (voters != 0 && membership.isQuorum(barrier.confirmedVoters | voters)) {
+        int ownVoters = barrier.confirmedVoters;
+        for (int index = 0; index < membership.voters().size(); index++) {
+            Voter voter = membership.getVoter(index);
+            int voters = voter.isDemoted() ? 0 : findVoterBits(barrier, voter.nodeId(), voter.incarnationId());
+            if ((voters & ~ownVoters) == 0 || !membership.isQuorum(ownVoters | voters)) {
+                continue;
+            }
+            if (voter.nodeId().equals(confirmingVoterId)) {
                 context.counters().increment(Counter.TENTATIVE_READS);
-                barrier.clientConfirmingVoter = confirmingVoter;
+                barrier.clientConfirmingVoter = voter;
                 barrier.confirmedVoters |= voters;
                 barrier.addNode(confirmingVoterId);
+            } else {
+                barrier.otherVoterIncarnationId = voter.incarnationId();
             }
         }
     }
@@ -292,7 +304,7 @@ public final class ReadConfirmer {
         return voters;
     }
 
-    /** Prefers a responsive confirming voter, then one that the client has contacted, then one that gets a frame anyway. */
+    /** Prefers a responsive confirming voter, then one that the client has contacted, then one that is not slow, then one that gets a frame anyway. */
     private int getConfirmingVoterScore(String nodeId, @Nullable String clientConfirmingVoterId) {
         if (!context.peers().getState(nodeId).isReachable()) {
             return 0;
@@ -300,12 +312,14 @@ public final class ReadConfirmer {
         if (overdueRounds.containsKey(nodeId)) {
             return 1;
         }
-        if (clientConfirmingVoterId != null) {
-            return nodeId.equals(clientConfirmingVoterId) ? BEST_CONFIRMING_VOTER_SCORE : 2;
+        if (nodeId.equals(clientConfirmingVoterId)) {
+            return BEST_CONFIRMING_VOTER_SCORE;
         }
-        return openRounds.containsKey(nodeId) || context.outbox().hasMessagesFor(nodeId)
-                ? BEST_CONFIRMING_VOTER_SCORE
-                : 2;
+        if (context.peers().isSlow(nodeId)) {
+            return 2;
+        }
+        boolean getsFrame = openRounds.containsKey(nodeId) || context.outbox().hasMessagesFor(nodeId);
+        return getsFrame && clientConfirmingVoterId == null ? BEST_CONFIRMING_VOTER_SCORE : 3;
     }
 
     private void onAnswer(ReadBarrier barrier, String confirmingVoterId, ProbeAnswer answer) {
@@ -359,6 +373,7 @@ public final class ReadConfirmer {
                 && (barrier.leaderTerm != 0
                         || (machine.getChangeCount() == barrier.changeCount
                                 && machine.getMembership().equals(barrier.membership)))) {
+            barrier.passedIndex = machine.getAppliedIndex();
             barrier.onPassed(machine);
         } else {
             startAttempt(barrier);

@@ -55,10 +55,10 @@ public final class ReadService {
         this.crossArcReader = crossArcReader;
     }
 
-    /** {@code clientConfirmingVoterId} is the confirming voter of a {@link Request.TentativeRead}, or null. */
+    /** {@code tentativeRead} is the request that contains {@code read}, or null. */
     public void onRead(
             Request.Read read,
-            @Nullable String clientConfirmingVoterId,
+            Request.@Nullable TentativeRead tentativeRead,
             ReplyChannel channel,
             Consumer<Response> responder) {
         context.counters().increment(Counter.READS);
@@ -74,7 +74,7 @@ public final class ReadService {
             responder.accept(errorResponses.createNotOwner(read.arcId(), read.root(), "has no replica of"));
             return;
         }
-        PendingRead pending = new PendingRead(replica, read, clientConfirmingVoterId, channel, responder);
+        PendingRead pending = new PendingRead(replica, read, tentativeRead, channel, responder);
         if (pending.checkRoute(machine.getArc())) {
             confirmer.confirm(pending);
         }
@@ -97,7 +97,7 @@ public final class ReadService {
 
     private final class PendingRead extends ReadBarrier implements BoundedScan.Caller {
         private final Request.Read read;
-        private final @Nullable String clientConfirmingVoterId;
+        private final Request.@Nullable TentativeRead tentativeRead;
         private final ReplyChannel channel;
         private final Consumer<Response> responder;
         /** The descriptor that the route was last checked against. */
@@ -106,7 +106,7 @@ public final class ReadService {
         PendingRead(
                 ArcReplica replica,
                 Request.Read read,
-                @Nullable String clientConfirmingVoterId,
+                Request.@Nullable TentativeRead tentativeRead,
                 ReplyChannel channel,
                 Consumer<Response> responder) {
             super(
@@ -114,7 +114,7 @@ public final class ReadService {
                     read.root() == null ? Entry.ALL_KEYS : read.root().getRootHash(),
                     context.getNanos() + ReadConfirmer.TIMEOUT_NANOS);
             this.read = read;
-            this.clientConfirmingVoterId = clientConfirmingVoterId;
+            this.tentativeRead = tentativeRead;
             this.channel = channel;
             this.responder = responder;
         }
@@ -141,7 +141,12 @@ public final class ReadService {
 
         @Override
         protected @Nullable String findClientConfirmingVoterId() {
-            return clientConfirmingVoterId;
+            return tentativeRead == null ? null : tentativeRead.confirmingVoterId();
+        }
+
+        @Override
+        protected boolean isLogProbedByClient() {
+            return tentativeRead != null && tentativeRead.isLogProbed();
         }
 
         @Override
@@ -186,8 +191,10 @@ public final class ReadService {
                 return;
             }
             getReplica().countRead();
-            responder.accept(createResponse(new Response.ReadResult(
-                    context.topology().get().getEpoch(), machine.getAppliedIndex(), getNodes(), results)));
+            responder.accept(createResponse(
+                    new Response.ReadResult(
+                            context.topology().get().getEpoch(), machine.getAppliedIndex(), getNodes(), results),
+                    context.peers().isSlow(context.nodeId())));
         }
 
         private boolean enclosesScans(Extent extent) {

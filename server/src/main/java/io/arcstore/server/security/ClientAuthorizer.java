@@ -69,7 +69,12 @@ public final class ClientAuthorizer {
                 current.requireRole(Role.WRITE);
                 requireScope(write.root(), write.mutations(), Mutation::getInterval);
             }
-            case Request.GetTopology _, Request.Probe _, CredentialRequest.ResolveToken _ -> {}
+            case Request.Probe probe -> {
+                if (probe.position() != null) {
+                    requireScope(null, List.of(probe.position()), position -> new Interval(position, position));
+                }
+            }
+            case Request.GetTopology _, CredentialRequest.ResolveToken _ -> {}
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
             case Request.ReportHistory _ -> current.requireClusterWide(Role.WRITE);

@@ -82,7 +82,7 @@ class IdleNodesTest extends Scenario {
 
     @Test
     void activeFollowerWakesItsIdleLeaderWhenAnotherFallsSilent() {
-        client.getProcess().getRouter().callNode("n2", new Request.Probe(ARC_ID), SECOND, _ -> {});
+        client.getProcess().getRouter().callNode("n2", new Request.Probe(ARC_ID, null), SECOND, _ -> {});
         cluster.runFor(500 * MILLISECOND);
         enableUntilHealed(cluster.getNode("n3")::setPaused);
 

@@ -21,6 +21,9 @@ enum PlantedBug implements Runnable {
     IGNORE_CONFIRMING_VOTER_LOG,
     IGNORE_PROBED_TERM,
     IGNORE_PROBED_INCARNATION_ID,
+    IGNORE_PROBED_LOG,
+    IGNORE_READER_LOG,
+    ACCEPT_PROBE_OF_OLD_DISK,
     SKIP_EPOCH_CHECK_AT_APPLY,
     SKIP_FENCE_CHECK_AT_APPLY,
     RESUME_AROUND_PEER,
@@ -68,11 +71,10 @@ enum PlantedBug implements Runnable {
             case RECOVER_WITHOUT_CONTROLLER -> List.of(runCallbackAtOnce("raft.Election", "confirmInvolvedNodes"));
             case SKIP_READ_PROBE -> List.of(replaceCalls("node.read.ReadConfirmer", "isQuorum", 1));
             case IGNORE_CONFIRMING_VOTER_TERM -> List.of(replaceCalls("node.read.ReadConfirmer", "term", 0L));
-            case IGNORE_PROBED_TERM -> List.of(replaceCalls("routing.ConfirmingVoterCall", "term", 0L));
-            case IGNORE_PROBED_INCARNATION_ID ->
-                List.of(
-                        replaceCalls("routing.ConfirmingVoterCall", "incarnationId", 0L),
-                        replaceCalls("node.read.ReadBarrier", "incarnationId", 0L));
+            case IGNORE_PROBED_TERM -> List.of(replaceCalls("protocol.Response$TentativeResult", "term", 0L));
+            case IGNORE_PROBED_INCARNATION_ID, ACCEPT_PROBE_OF_OLD_DISK ->
+                List.of(replaceCalls("protocol.Response$TentativeResult", "formsQuorumWith", 1));
+            case IGNORE_PROBED_LOG -> List.of(replaceCalls("protocol.Response$TentativeResult", "requiredIndex", 1L));
             case IGNORE_CONFIRMING_VOTER_LOG ->
                 List.of(replaceCalls("node.read.ConfirmingVoter", "findLastAffecting", 0L));
             case SKIP_EPOCH_CHECK_AT_APPLY ->
@@ -124,7 +126,7 @@ enum PlantedBug implements Runnable {
             case LOSE_SEALS_IN_SPLIT -> List.of(replaceCalls("node.replica.ReplicaRegistry", "loadSeals", 0));
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
                 List.of(replaceCalls("node.state.WriteResolver", "findLastAffecting", 0L));
-            case READ_BEFORE_COMMITTED_WRITE ->
+            case READ_BEFORE_COMMITTED_WRITE, IGNORE_READER_LOG ->
                 List.of(replaceCalls("node.read.ReadConfirmer", "findLastAffecting", 0L));
             case IGNORE_UNWRITTEN_CHANGES -> List.of(replaceCalls("node.store.OverlayView", "addEarlierChange", 0));
         };
@@ -146,6 +148,9 @@ enum PlantedBug implements Runnable {
                     IGNORE_CONFIRMING_VOTER_LOG,
                     IGNORE_PROBED_TERM,
                     IGNORE_PROBED_INCARNATION_ID,
+                    IGNORE_PROBED_LOG,
+                    IGNORE_READER_LOG,
+                    ACCEPT_PROBE_OF_OLD_DISK,
                     KEEP_DOCUMENTS_AFTER_MOVE,
                     READ_THROUGH_TRANSACTION_LOCK,
                     READ_BEFORE_COMMITTED_WRITE,
@@ -223,6 +228,12 @@ enum PlantedBug implements Runnable {
                         TentativeReadTest::resultOfADeposedLeaderIsRejectedByTheTermOfTheConfirmingVoter);
             case IGNORE_PROBED_INCARNATION_ID ->
                 runScript(new TentativeReadTest(), TentativeReadTest::confirmingVoterWithoutAReplicaConfirmsNothing);
+            case IGNORE_PROBED_LOG ->
+                runScript(new FollowerReadTest(), test -> test.entryInTheProbedLogRejectsTheResultOfALaggingReader(0));
+            case IGNORE_READER_LOG ->
+                runScript(new FollowerReadTest(), FollowerReadTest::readerWaitsForAnEntryThatOnlyItsOwnLogHas);
+            case ACCEPT_PROBE_OF_OLD_DISK ->
+                runScript(new FollowerReadTest(), FollowerReadTest::probedVoterOnAnOldDiskConfirmsNothing);
             case IGNORE_CONFIRMING_VOTER_LOG ->
                 runScript(
                         new StaleReadTest(), StaleReadTest::laggingFollowerWaitsForTheWriteThatItsConfirmingVoterHolds);

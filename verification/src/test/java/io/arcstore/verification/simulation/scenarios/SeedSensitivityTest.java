@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Shows that the seeded runs find the bugs of recovery without a script. */
+/** Shows that the seeded runs find bugs of recovery and of reads without a script. */
 class SeedSensitivityTest {
     private static final int MAX_SEED = 1000;
 
@@ -25,7 +25,9 @@ class SeedSensitivityTest {
                 "FORGET_RECOVERY_TERM",
                 "FORGET_TERM_OF_EMPTY_REPLICA",
                 "DELETE_BY_STALE_TOPOLOGY",
-                "DESTROY_BEFORE_FLUSH"
+                "DESTROY_BEFORE_FLUSH",
+                "IGNORE_PROBED_LOG",
+                "IGNORE_READER_LOG"
             })
     void seedFindsThePlantedBug(PlantedBug bug) throws ReflectiveOperationException {
         LongPredicate failsWithBug = new RewritingClassLoader(bug.getChanges())

@@ -8,10 +8,11 @@ import io.arcstore.protocol.Request;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
+import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import io.arcstore.verification.simulation.environment.NetworkConditions;
 import org.junit.jupiter.api.Test;
 
-/** Reads whose confirming voter the client probes, which it does on a slow network. */
+/** Reads from the leader whose confirming voter the client probes. */
 class TentativeReadTest extends Scenario {
     private static final int WARM_UP_READS = 200;
 
@@ -27,14 +28,14 @@ class TentativeReadTest extends Scenario {
     }
 
     @Test
-    void silentConfirmingVoterIsReplacedByAnOrdinaryRead() {
+    void silentConfirmingVotersAreReplacedByAnOrdinaryRead() {
         enableTentativeReads();
         MessageHold probes = holdMessages(envelope -> envelope.carries(Request.Probe.class));
 
         Reply<Page> read = client.get(PROFILE);
         cluster.runFor(100 * MILLISECOND);
 
-        assertThat(probes.getHeldMessages()).hasSize(1);
+        assertThat(probes.getHeldMessages()).extracting(Envelope::receiverId).containsExactlyInAnyOrder("n2", "n3");
         assertThat(read.isDone()).isTrue();
         assertThat(awaitValues(read)).containsExactly(OLD_VALUE);
     }

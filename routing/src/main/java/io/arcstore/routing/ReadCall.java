@@ -1,0 +1,165 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read of one root, in one round trip where two voters are a quorum: one owner answers tentatively while a
+ * {@link ProbeCall} asks another. All attempts are sent after the read began, so any probe of the call may confirm any of its
+ * results, by {@link Response.TentativeResult#isConfirmedBy}. If a probe contradicts a result, or none answers, the call
+ * continues with ordinary reads, which the owner confirms itself. See journal/one-round-trip-reads.md.
+ */
+final class ReadCall extends ArcCall {
+    /** With other replica counts, two voters are not the smallest quorum, or there is no choice among them. */
+    private static final int OWNER_COUNT = 3;
+
+    /** With more attempts pending at the reader, its own probes cost less, because they share messages. */
+    private static final int MAX_PENDING_ATTEMPTS = 64;
+
+    /** How many hedge delays a result waits for a probe, and for the hedge of that probe. */
+    private static final int CONFIRMATION_TIMEOUT_DELAYS = 3;
+
+    private final ReadPlan plan;
+    private final List<Candidate> candidates = new ArrayList<>(1);
+    private @Nullable ProbeCall probes;
+    private long confirmationDeadlineNanos;
+    private boolean isCrossArc;
+    private boolean isOrdinary;
+
+    private record Candidate(Peer reader, Arc arc, Response.TentativeResult tentative) {}
+
+    ReadCall(RouterContext context, ReadPlan plan, long timeoutNanos, Consumer<ArcReply> callback) {
+        super(context, ArcTarget.ANY_OWNER, timeoutNanos, callback);
+        this.plan = plan;
+    }
+
+    @Override
+    Arc findArc() {
+        Arc enclosing = context.table().findEnclosing(plan.scans(), Scan::interval);
+        isCrossArc = enclosing == null;
+        return enclosing != null ? enclosing : context.table().getContaining(plan.root());
+    }
+
+    @Override
+    Request.Read createRequest(Arc arc) {
+        return new Request.Read(arc.id(), arc.getEpoch(), plan.root(), plan.scans());
+    }
+
+    @Override
+    Request prepareAttempt(Arc arc, Route route, Peer reader, long nowNanos) {
+        Request.Read read = createRequest(arc);
+        if (isOrdinary
+                || isCrossArc
+                || arc.owners().size() != OWNER_COUNT
+                || (probes == null ? reader.queue.getPendingCount() >= MAX_PENDING_ATTEMPTS : probes.route != route)) {
+            return read;
+        }
+        if (probes == null) {
+            probes = new ProbeCall(
+                    this,
+                    route,
+                    new Request.Probe(arc.id(), plan.scans().get(0).interval().start()));
+        }
+        Peer voter = probes.probeVoterFor(reader, nowNanos);
+        return voter == null ? read : new Request.TentativeRead(read, Objects.requireNonNull(voter.nodeId), true);
+    }
+
+    @Override
+    long advance(long nowNanos) {
+        if (!candidates.isEmpty() && !isOrdinary) {
+            if (nowNanos < confirmationDeadlineNanos) {
+                return confirmationDeadlineNanos;
+            }
+            switchToOrdinaryReads();
+        }
+        return super.advance(nowNanos);
+    }
+
+    @Override
+    void onResult(Attempt attempt, Arc arc, Response response, long nowNanos) {
+        if (response instanceof Response.TentativeResult tentative) {
+            attempt.peer.isReportedSlow = tentative.isNodeSlow();
+            candidates.add(new Candidate(attempt.peer, arc, tentative));
+            confirmationDeadlineNanos = nowNanos
+                    + CONFIRMATION_TIMEOUT_DELAYS * context.hedgePolicy().getDelayNanos();
+            checkCandidates(nowNanos);
+            return;
+        }
+        if (attempt.request instanceof Request.TentativeRead request
+                && response instanceof Response.ReadResult result
+                && !result.nodes().contains(request.confirmingVoterId())) {
+            // The reader has confirmed with another voter, as it does while the probed one is demoted.
+            context.table()
+                    .getRoute(arc)
+                    .excludePeer(context.table().findMemberPeer(request.confirmingVoterId()), nowNanos);
+        }
+        complete(arc, response);
+    }
+
+    @Override
+    void complete(Arc arc, Response response) {
+        if (probes != null) {
+            for (int index = 0; index < probes.probedPeers.size(); index++) {
+                recordContact(probes.probedPeers.get(index));
+            }
+            dispatcher.finish(probes);
+        }
+        super.complete(arc, response);
+    }
+
+    void onProbeEnded(long nowNanos) {
+        if (!candidates.isEmpty()) {
+            checkCandidates(nowNanos);
+            dispatcher.advance(this, nowNanos);
+        }
+    }
+
+    /** Returns whether {@code peer} has a pending read or an unconfirmed result of this call. */
+    boolean isReader(Peer peer) {
+        for (int index = 0; index < candidates.size(); index++) {
+            if (candidates.get(index).reader() == peer) {
+                return true;
+            }
+        }
+        return findPendingAttempt(peer) != null;
+    }
+
+    private void checkCandidates(long nowNanos) {
+        ProbeCall probeCall = Objects.requireNonNull(probes);
+        for (int index = 0; index < candidates.size(); index++) {
+            Candidate candidate = candidates.get(index);
+            if (probeCall.confirmsResult(candidate.tentative())) {
+                complete(candidate.arc(), candidate.tentative().result());
+                return;
+            }
+        }
+        if (isOrdinary) {
+            return;
+        }
+        Candidate newest = candidates.get(candidates.size() - 1);
+        ProbeCall.Answer rejection = probeCall.findAnswerFor(newest.reader());
+        if (rejection != null && newest.tentative().formsQuorumWith(rejection.result())) {
+            // The voter is ahead of the reader, so it can answer sooner.
+            selection.onRefusal(this, newest.reader(), nowNanos);
+            newest.reader().readScore.recordAttempt(TailScore.SLOW, nowNanos);
+        } else if (rejection != null) {
+            probeCall.route.excludePeer(rejection.peer(), nowNanos);
+        }
+        if (rejection != null || probeCall.pendingAttempts.isEmpty()) {
+            switchToOrdinaryReads();
+        }
+    }
+
+    private void switchToOrdinaryReads() {
+        isOrdinary = true;
+        pendingAttempts.forEach(attempt -> recordContact(attempt.peer));
+        dismissAttempts();
+    }
+}
