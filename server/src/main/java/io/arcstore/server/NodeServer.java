@@ -60,6 +60,7 @@ final class NodeServer implements AutoCloseable {
         quarantines = directory.listQuarantines();
         DataDirectory.Stores stores = directory.openStores(
                 MemoryBudget.ofHeap(configuration.heapBytes()).storeBytes(), loop, this::reportStoreFailure);
+        stores.log().setMinSyncInterval(loop::getMinSyncIntervalNanos);
         NodePorts ports = new NodePorts(
                 loop,
                 new SplittableRandom(new SecureRandom().nextLong()),

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     private final WorkerPool writer;
     private final WorkerPool deleter;
     private final DataDisk disk;
+    private volatile LongSupplier minSyncIntervalNanos = () -> 0;
 
     // Guarded by this. A commit task is queued whenever pendingGroup is not null.
     private @Nullable Group pendingGroup;
@@ -95,6 +97,11 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
                 Math.clamp(disk.getTotalBytes() / 256, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
                 SegmentFiles::openChannel,
                 new CallbackDispatcher(eventLoop, onFatalError));
+    }
+
+    /** Makes the writer wait for {@code intervalNanos} from the start of one sync to that of the next. */
+    public void setMinSyncInterval(LongSupplier intervalNanos) {
+        minSyncIntervalNanos = intervalNanos;
     }
 
     @Override
@@ -211,11 +218,11 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     }
 
     private void commitGroup(Group group) throws IOException {
-        LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
         closePendingGroup();
+        long startNanos = System.nanoTime();
         SegmentWriter current = getSegment();
         if (!group.records().isEmpty()) {
-            pacer.recordBatch(System.nanoTime(), group.records().size());
+            pacer.recordBatch(startNanos, group.records().size());
             long startOffset = current.getEndOffset();
             current.commitGroup(group.records().stream()
                     .map(record -> ByteBufUtil.getBytes(record, 0, record.readableBytes(), false))
@@ -227,6 +234,12 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             startNextSegment();
         } else if (!isIdleCheckScheduled) {
             scheduleIdleCheck();
+        }
+        if (!group.records().isEmpty()) {
+            // Waiting now instead of before the next sync spares the event loop from waking this thread.
+            long nowNanos = System.nanoTime();
+            LockSupport.parkNanos(Math.max(
+                    pacer.getDelayNanos(nowNanos), minSyncIntervalNanos.getAsLong() - (nowNanos - startNanos)));
         }
     }
 

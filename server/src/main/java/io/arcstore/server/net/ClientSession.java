@@ -43,6 +43,7 @@ final class ClientSession implements Session, ReplyChannel {
     private final ClientAuthorizer authorizer;
     private final ConnectionVersion version;
     private final RequestBudget.Account account;
+    private final ClientConcurrency.Client activity;
     private final RequestScheduler.ConnectionQueue queue;
     private @Nullable Reservation largeFrameReservation;
 
@@ -62,6 +63,7 @@ final class ClientSession implements Session, ReplyChannel {
         this.connection = connection;
         this.shared = shared;
         this.account = shared.requestBudget().createAccount();
+        this.activity = shared.loop().getEventLoop().getConcurrency().createClient();
         this.queue = shared.requestScheduler().createQueue(connection::setReading);
     }
 
@@ -84,6 +86,7 @@ final class ClientSession implements Session, ReplyChannel {
 
     @Override
     public void onFrame(ByteBuf body) {
+        activity.recordFrame();
         Reservation reservation =
                 largeFrameReservation != null ? largeFrameReservation : reserveOrRefuse(body.readableBytes(), body);
         largeFrameReservation = null;

@@ -29,10 +29,11 @@ final class Connection extends ByteToMessageDecoder {
     static final int TRANSFER_TIMEOUT_TICKS = 30;
     /** While its output delays that of others, a connection that reads more slowly than this may be closed. */
     private static final int MIN_OUTPUT_BYTES_PER_TICK = 4 << 20;
-    /** The first buffer of an iteration; later ones are larger. A frame of up to half this size never makes one grow. */
-    private static final int OUTPUT_BUFFER_BYTES = 32 << 10;
+    /** The first buffer of an iteration: it holds a page, and is the largest size class of the allocator. */
+    private static final int FIRST_BUFFER_BYTES = 16 << 10;
 
-    private static final int EARLY_FLUSH_BYTES = 3 * OUTPUT_BUFFER_BYTES;
+    private static final int MAX_BATCH_BUFFER_BYTES = 128 << 10;
+    private static final int EARLY_FLUSH_BYTES = 96 << 10;
 
     /**
      * The allocator pools no larger buffer, and the page faults of a new one cost several times its copy. A frame that
@@ -127,7 +128,7 @@ final class Connection extends ByteToMessageDecoder {
         ByteBuf buffer = openBuffer;
         if (buffer == null) {
             buffer = ByteBufAllocator.DEFAULT.directBuffer(
-                    OUTPUT_BUFFER_BYTES << Math.min(fullBuffers.size(), 2), MAX_DIRECT_BUFFER_BYTES);
+                    fullBuffers.isEmpty() ? FIRST_BUFFER_BYTES : MAX_BATCH_BUFFER_BYTES / 2, MAX_DIRECT_BUFFER_BYTES);
             openBuffer = buffer;
         }
         int frameStart = buffer.writerIndex();
@@ -146,7 +147,8 @@ final class Connection extends ByteToMessageDecoder {
             }
             content.release();
         }
-        if (buffer.writableBytes() < OUTPUT_BUFFER_BYTES / 2 || buffer.capacity() > 4 * OUTPUT_BUFFER_BYTES) {
+        if (buffer.writableBytes() < Math.min(buffer.capacity() / 2, FIRST_BUFFER_BYTES)
+                || buffer.capacity() > MAX_BATCH_BUFFER_BYTES) {
             queueOpenBuffer();
         }
         if (!isFlushRequested) {

@@ -17,6 +17,9 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
     /** Tasks that keep deferring further tasks yield to the sockets after this many rounds. */
     private static final int MAX_DEFERRED_ROUNDS = 8;
 
+    /** The time between two syncs of the log while many clients are active; see journal/event-loop.md. */
+    private static final long CONCURRENT_SYNC_INTERVAL_NANOS = 2_500_000;
+
     private final PacedEventLoop eventLoop = new PacedEventLoop();
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
@@ -52,6 +55,11 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
                 throw e;
             }
         }
+    }
+
+    /** Returns the least time between two syncs of the log at the current load. Any thread may call it. */
+    public long getMinSyncIntervalNanos() {
+        return eventLoop.getConcurrency().scaleInterval(CONCURRENT_SYNC_INTERVAL_NANOS);
     }
 
     /** Stops the node for good. Any thread may call it. */

@@ -18,26 +18,43 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
 
     private static final int MAX_FRAMES_PER_SECOND = 40_000;
 
+    /** The interval at any rate of frames, if they come from many clients; see journal/event-loop.md. */
+    private static final long CONCURRENT_INTERVAL_NANOS = 1_000_000;
+
+    private final ClientConcurrency concurrency = new ClientConcurrency(System.nanoTime());
     private final BatchPacer pacer =
             new BatchPacer(MAX_INTERVAL_NANOS, MIN_FRAMES_PER_SECOND, MAX_FRAMES_PER_SECOND, System.nanoTime());
     private int frameCount;
+    private long wakeUpNanos = System.nanoTime();
 
     PacedEventLoop() {
         super(null, new DefaultThreadFactory("arcstore-node", true), EpollIoHandler.newFactory());
     }
 
     void countFrame() {
-        frameCount++;
+        if (frameCount++ == 0) {
+            wakeUpNanos = System.nanoTime();
+        }
+    }
+
+    ClientConcurrency getConcurrency() {
+        return concurrency;
     }
 
     @Override
     protected int runIo() {
-        LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
+        long nowNanos = System.nanoTime();
+        concurrency.advanceTime(nowNanos);
+        LockSupport.parkNanos(Math.max(
+                pacer.getDelayNanos(nowNanos),
+                concurrency.scaleInterval(CONCURRENT_INTERVAL_NANOS) - (nowNanos - wakeUpNanos)));
         long startNanos = System.nanoTime();
         int eventCount = super.runIo();
         if (frameCount > 0) {
             pacer.recordBatch(startNanos, frameCount);
             frameCount = 0;
+        } else {
+            wakeUpNanos = System.nanoTime();
         }
         return eventCount;
     }
