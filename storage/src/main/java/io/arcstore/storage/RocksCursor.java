@@ -62,6 +62,11 @@ final class RocksCursor implements DocumentCursor {
         pendingBoundary = isDescending ? interval.end() : interval.start();
     }
 
+    /** Returns a buffer that holds any key. Each call of a cursor on this thread overwrites it. */
+    static byte[] getThreadBuffer() {
+        return BUFFER.get();
+    }
+
     @Override
     public @Nullable Position advance() {
         if (failure != null) {

@@ -51,6 +51,7 @@ final class RocksDatabase implements AutoCloseable {
     private final List<ColumnFamilyDescriptor> families;
     private final WriteOptions writeOptions;
     private final RocksEventListener listener;
+    private final RootIteratorPool rootIterators = new RootIteratorPool();
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     /** Keeps an update of the copies from using an older list of files than the previous one. */
@@ -137,6 +138,20 @@ final class RocksDatabase implements AutoCloseable {
 
     Path getDirectory() {
         return directory;
+    }
+
+    RootIteratorPool getRootIterators() {
+        return rootIterators;
+    }
+
+    /** Lets RocksDB free the memtables and tables that only idle iterators use. Any thread may call it. */
+    void closeIdleIterators() {
+        getAccessLock().lock();
+        try {
+            rootIterators.clear();
+        } finally {
+            getAccessLock().unlock();
+        }
     }
 
     FileCopies getCopies() {
@@ -378,6 +393,7 @@ final class RocksDatabase implements AutoCloseable {
     private synchronized void closeHandles() {
         RocksDB rocks = rocks();
         handles = null;
+        rootIterators.clear();
         rocks.close();
     }
 

@@ -246,6 +246,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             if (!isCopyUpdateQueued.getAndSet(true)) {
                 copier.submitTask(() -> {
                     isCopyUpdateQueued.set(false);
+                    database.closeIdleIterators();
                     var _ = database.updateCopies();
                     verifier.writeMissingSidecars();
                 });

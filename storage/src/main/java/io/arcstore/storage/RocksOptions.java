@@ -19,7 +19,7 @@ import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
 /**
- * The tuning of RocksDB, measured in journal/storage-documents.md. It owns the native objects that it creates. Memtables,
+ * The tuning of RocksDB, measured in journal/storage-documents.md and compressed-values.md. It owns the native objects that it creates. Memtables,
  * indexes and filters are all charged to one block cache, whose capacity is the memory budget. On a disk below 100 GiB,
  * memtables, files and compactions shrink with the disk, which keeps their temporary space at a fixed share of it.
  */
@@ -29,7 +29,7 @@ final class RocksOptions implements AutoCloseable {
     private static final long MAX_MEMTABLE_BYTES = 256 << 20;
     private static final long MIN_CACHE_SHARD_BYTES = 16 << 20;
     private static final int MAX_CACHE_SHARD_BITS = 5;
-    private static final int BLOCK_BYTES = 16 << 10;
+    private static final int BLOCK_BYTES = 8 << 10;
     private static final int FILTER_BITS_PER_KEY = 10;
 
     /** With two, writes stop when a checkpoint asks for a flush while another one runs. */
@@ -42,7 +42,16 @@ final class RocksOptions implements AutoCloseable {
     private static final long BUDGET_BYTES_PER_THREAD = 64 << 20;
 
     private static final long BUDGET_BYTES_PER_TOP_LEVEL_FILE = 10 << 20;
-    /** The size of level 0 at which it is compacted, and the largest target size of the level below it. */
+    /** A page costs a disk read in each level that has a part of its root, so all but the last level stay small. */
+    private static final int LEVEL_MULTIPLIER = 25;
+
+    /** The level below level 0 holds one memtable, or up to this much where memtables are tiny. */
+    private static final long MIN_BASE_LEVEL_BYTES = 16 << 20;
+
+    /** The number of files at which level 0 is compacted. */
+    private static final int LEVEL_ZERO_FILE_COUNT = 2;
+
+    /** What level 0, and the level below it, may each reach before that counts as a backlog. */
     private static final int MEMTABLES_PER_TOP_LEVEL = 4;
     /** Every read examines the range tombstones of the memtable. */
     private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 64;
@@ -126,7 +135,7 @@ final class RocksOptions implements AutoCloseable {
                 .setFilterPolicy(registerObject(new BloomFilter(FILTER_BITS_PER_KEY)))
                 .setWholeKeyFiltering(true)
                 // A reverse step decodes from the previous restart point, and keys are small beside documents.
-                .setBlockRestartInterval(4)
+                .setBlockRestartInterval(8)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         // Only Options, not ColumnFamilyOptions, has a setter for the collector.
         Options collectorOptions = registerObject(new Options());
@@ -144,7 +153,10 @@ final class RocksOptions implements AutoCloseable {
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setTargetFileSizeBase(fileBytes)
                 .setMaxCompactionBytes(maxCompactionBytes)
-                .setMaxBytesForLevelBase(MEMTABLES_PER_TOP_LEVEL * memtableBytes);
+                .setMaxBytesForLevelMultiplier(LEVEL_MULTIPLIER)
+                .setLevel0FileNumCompactionTrigger(LEVEL_ZERO_FILE_COUNT)
+                .setMaxBytesForLevelBase(
+                        Math.clamp(MIN_BASE_LEVEL_BYTES, memtableBytes, MEMTABLES_PER_TOP_LEVEL * memtableBytes));
     }
 
     /** Metadata is rewritten often and read only at a start, so it has no filters and stays out of document files. */

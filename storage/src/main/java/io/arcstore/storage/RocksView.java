@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
 
 /** The view of one read task. Closing it closes the cursors that the task left open. */
 final class RocksView implements StoreView, AutoCloseable {
@@ -20,6 +21,7 @@ final class RocksView implements StoreView, AutoCloseable {
     private final @Nullable Consumer<KeyRange> tombstoneListener;
     private final Map<RootKey, List<Interval>> emptyIntervalsByRoot;
     private final List<RocksCursor> cursors = new ArrayList<>();
+    private @Nullable PrefetchedRange prefetched;
 
     RocksView(SharedSnapshot snapshot, @Nullable Consumer<KeyRange> tombstoneListener) {
         this.tombstoneListener = tombstoneListener;
@@ -29,7 +31,24 @@ final class RocksView implements StoreView, AutoCloseable {
     }
 
     @Override
+    public void prefetchInterval(int keyPrefix, Interval interval) {
+        long rootHash = interval.start().getRootHash();
+        Snapshot current = snapshot.findSnapshot();
+        // The highest hash has no successor to bound the iterator.
+        if (current != null
+                && rootHash == interval.end().getRootHash()
+                && rootHash != -1
+                && !snapshot.hasMarks()
+                && !emptyIntervalsByRoot.containsKey(new RootKey(keyPrefix, rootHash))) {
+            prefetched = PrefetchedRange.readRange(database, current, new KeyRange(keyPrefix, interval));
+        }
+    }
+
+    @Override
     public @Nullable StoredDocument findDocument(int keyPrefix, Position position) {
+        if (prefetched != null && prefetched.coversPosition(keyPrefix, position)) {
+            return prefetched.findDocument(position);
+        }
         if (snapshot.hasMarks() && findDamagedInterval(keyPrefix, Interval.ofDocument(position)) != null) {
             throw new DamagedDataException("the position is in a damaged interval of key prefix " + keyPrefix);
         }
@@ -46,6 +65,9 @@ final class RocksView implements StoreView, AutoCloseable {
 
     @Override
     public DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending) {
+        if (prefetched != null && prefetched.coversInterval(keyPrefix, interval)) {
+            return prefetched.openCursor(interval, isDescending);
+        }
         List<Interval> emptyIntervals =
                 emptyIntervalsByRoot.get(new RootKey(keyPrefix, interval.start().getRootHash()));
         DocumentCursor cursor = emptyIntervals == null

@@ -5,6 +5,7 @@ import io.arcstore.storage.api.DamagedDataException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.Snapshot;
@@ -43,6 +44,12 @@ final class SharedSnapshot {
             throw new DamagedDataException("the snapshot precedes the removal of a damaged table");
         }
         return readOptions;
+    }
+
+    /** Returns null after a reopening of the database. */
+    @Nullable
+    Snapshot findSnapshot() {
+        return rocks.isClosed() ? null : snapshot;
     }
 
     Map<RootKey, List<Interval>> getEmptyIntervals() {

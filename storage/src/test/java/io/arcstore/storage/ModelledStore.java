@@ -44,7 +44,7 @@ final class ModelledStore extends StoreContract<RocksDocumentStore> implements A
     static final int KEY_PREFIX_COUNT = 3;
 
     /** Applies to the documents of {@link #createPuts}. */
-    static final int DOCUMENTS_PER_BLOCK = 16;
+    static final int DOCUMENTS_PER_BLOCK = 8;
 
     private static final Interval WHOLE_KEY_PREFIX = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
 

@@ -165,7 +165,7 @@ class SalvageTest {
     @Test
     void documentsOfOtherTablesStayReadableUnderTheMarks() throws IOException {
         store.writeChanges(IntStream.concat(IntStream.of(0), IntStream.range(DOCUMENT_COUNT, DOCUMENT_COUNT + 99))
-                .mapToObj(child -> store.createPut(0, encodeChild(0, child), 100))
+                .mapToObj(child -> store.createPut(0, encodeChild(0, child), 40))
                 .toList());
         store.flushStore();
         TableFile newTable = store.listTables(false).getLast();

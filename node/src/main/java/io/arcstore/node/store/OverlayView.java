@@ -45,6 +45,11 @@ final class OverlayView implements StoreView {
     }
 
     @Override
+    public void prefetchInterval(int intervalKeyPrefix, Interval interval) {
+        stored.prefetchInterval(intervalKeyPrefix, interval);
+    }
+
+    @Override
     public @Nullable StoredDocument findDocument(int documentKeyPrefix, Position position) {
         checkKeyPrefix(documentKeyPrefix);
         Optional<StoredDocument> changed = documents.get(position);

@@ -72,11 +72,26 @@ public final class ScanExecutor {
     }
 
     List<ScanResult> run(List<Scan> scans) {
+        if (scans.size() > 1) {
+            prefetchScans(scans);
+        }
         List<ScanResult> results = new ArrayList<>(scans.size());
         for (Scan scan : scans) {
             results.add(scan.interval().isEmpty() ? new ScanResult(List.of(), false) : run(scan));
         }
         return results;
+    }
+
+    private void prefetchScans(List<Scan> scans) {
+        Position start = scans.getFirst().interval().start();
+        Position end = start;
+        for (Scan scan : scans) {
+            start = Position.min(start, scan.interval().start());
+            end = Position.max(end, scan.interval().end());
+        }
+        if (start.isBefore(end)) {
+            view.prefetchInterval(keyPrefix, new Interval(start, end));
+        }
     }
 
     private ScanResult run(Scan scan) {

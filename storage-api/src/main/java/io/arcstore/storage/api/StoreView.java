@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * throws {@link DamagedDataException} if its answer depends on a position that is unreadable or marked as damaged.
  */
 public interface StoreView {
+    /** Announces several reads in a non-empty {@code interval}, which the view may then serve from one scan. It changes no result. */
+    default void prefetchInterval(int keyPrefix, Interval interval) {}
+
     @Nullable
     StoredDocument findDocument(int keyPrefix, Position position);
 

@@ -372,6 +372,57 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
                 : new Interval(Position.min(first, second), Position.max(first, second));
     }
 
+    @Test
+    void prefetchingChangesNoResult() {
+        Random random = new Random(1);
+        for (int round = 0; round < 200; round++) {
+            int root = random.nextInt(3);
+            int firstChild = random.nextInt(100);
+            writeBatch(
+                    random.nextInt(4) == 0
+                            ? List.of(new DeleteInterval(ARC_ID, 0, drawChildren(random, root)))
+                            : List.of(createPut(root, firstChild, round), createPut(root, firstChild + 7, round)));
+            if (round % 50 == 0) {
+                writeBatch(createPuts(root, 0, 90));
+                awaitCallback(store::flush);
+            }
+            Interval prefetched =
+                    random.nextBoolean() ? Interval.ofSubtree(encodeRoot(root)) : drawChildren(random, root);
+            Interval scanned = drawChildren(random, root);
+            boolean isDescending = random.nextBoolean();
+            Position boundary = encodeChild(root, firstChild);
+            Function<StoreView, List<Object>> task = view -> readWithSkip(view, scanned, isDescending, boundary);
+
+            List<Object> actual = readResult(store, view -> {
+                view.prefetchInterval(0, prefetched);
+                return task.apply(view);
+            });
+
+            assertThat(actual).as("round %d", round).isEqualTo(readResult(store, task));
+        }
+    }
+
+    private static Interval drawChildren(Random random, int root) {
+        int firstChild = random.nextInt(100);
+        return new Interval(encodeChild(root, firstChild), encodeChild(root, firstChild + 1 + random.nextInt(20)));
+    }
+
+    /** Returns the version at {@code boundary}, and then the positions and versions of a scan that skips to it. */
+    private static List<Object> readWithSkip(
+            StoreView view, Interval interval, boolean isDescending, Position boundary) {
+        StoredDocument found = view.findDocument(0, boundary);
+        List<Object> results = new ArrayList<>(List.of(found == null ? -1 : found.version()));
+        try (DocumentCursor cursor = view.openCursor(0, interval, isDescending)) {
+            for (Position position = cursor.advance(); position != null; position = cursor.advance()) {
+                results.addAll(List.of(position, cursor.getDocument().version()));
+                if (results.size() == 3 && (isDescending ? boundary.isBefore(position) : position.isBefore(boundary))) {
+                    cursor.skipTo(boundary);
+                }
+            }
+        }
+        return results;
+    }
+
     private static Position drawPosition(Random random, int root) {
         return encodeChild(root, random.nextInt(RANDOM_CHILD_COUNT));
     }
