@@ -4,7 +4,6 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
-import io.arcstore.model.Usage;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreOperation.DeleteDocument;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -42,8 +42,6 @@ final class BatchTranslator {
     /** The heap of a point delete, apart from its position and its key. */
     private static final int POINT_DELETE_OVERHEAD_BYTES = 200;
 
-    private static final int ABSENT = -1;
-
     private final RocksDatabase database;
     private final ReadOptions readOptions;
     private final SizeReader sizeReader;
@@ -59,12 +57,12 @@ final class BatchTranslator {
 
     /** The first change of a document in this batch, whose usage depends on the stored size. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record UncountedChange(long arcId, byte[] key, Change change) {}
+    private record UncountedChange(long arcId, byte[] key, Change change, int weight) {}
 
     /** @param document null for a deletion */
     private record Change(Position position, @Nullable StoredDocument document) {
-        int getByteCount() {
-            return document == null ? ABSENT : document.getByteCount();
+        StoredUsage getUsage() {
+            return document == null ? StoredUsage.ZERO : RecordCodec.computeUsage(document);
         }
     }
 
@@ -130,46 +128,51 @@ final class BatchTranslator {
             damage.recordWrite(new KeyRange(keyPrefix, Interval.ofDocument(change.position())));
         }
         Change previous = changes.put(key, change);
-        int cachedByteCount = sizeReader.getCache().replaceSize(key, change.getByteCount());
         if (!usage.isTracked(arcId)) {
             return;
         }
+        // A large document ends the sampling, so it always counts.
+        int weight = change.getUsage().largeCount() > 0 ? 1 : usage.getWeight(arcId, key);
         if (previous != null) {
-            recordUsage(arcId, keyPrefix, change, previous.getByteCount());
+            recordUsage(arcId, keyPrefix, change, previous.getUsage(), weight);
         } else if (isRangeDeleted(keyPrefix, change.position())) {
-            recordUsage(arcId, keyPrefix, change, ABSENT);
-        } else if (cachedByteCount != SizeCache.UNKNOWN) {
-            recordUsage(arcId, keyPrefix, change, cachedByteCount);
-        } else {
-            uncountedChanges.add(new UncountedChange(arcId, key, change));
+            recordUsage(arcId, keyPrefix, change, StoredUsage.ZERO, weight);
+        } else if (weight > 0) {
+            uncountedChanges.add(new UncountedChange(arcId, key, change, weight));
+        } else if (change.document() == null) {
+            reclaimer.recordPointDeletion(keyPrefix, change.position(), (int) usage.getMeanDocumentBytes(arcId));
         }
     }
 
     /** Reads the sizes that {@link #uncountedChanges} replace, and records their usage. Filters answer for new documents. */
     private void countChanges() {
         uncountedChanges.sort(Comparator.comparing(UncountedChange::key, Arrays::compareUnsigned));
-        int[] valueLengths = sizeReader.readValueLengths(
+        @Nullable
+        StoredUsage[] oldUsages = sizeReader.readUsages(
                 uncountedChanges.stream().map(UncountedChange::key).toList());
-        for (int index = 0; index < valueLengths.length; index++) {
+        for (int index = 0; index < oldUsages.length; index++) {
             UncountedChange uncounted = uncountedChanges.get(index);
-            Change change = uncounted.change();
-            int oldByteCount =
-                    valueLengths[index] < 0 ? ABSENT : RecordCodec.getByteCount(change.position(), valueLengths[index]);
-            recordUsage(uncounted.arcId(), RecordCodec.decodeKeyPrefix(uncounted.key()), change, oldByteCount);
-            if (valueLengths[index] == SizeReader.UNREADABLE) {
+            recordUsage(
+                    uncounted.arcId(),
+                    RecordCodec.decodeKeyPrefix(uncounted.key()),
+                    uncounted.change(),
+                    Objects.requireNonNullElse(oldUsages[index], StoredUsage.ZERO),
+                    uncounted.weight());
+            if (oldUsages[index] == null) {
                 usage.invalidateCounter(uncounted.arcId());
             }
         }
         uncountedChanges.clear();
     }
 
-    private void recordUsage(long arcId, int keyPrefix, Change change, int oldByteCount) {
-        int newByteCount = change.getByteCount();
-        int addedDocumentCount = (newByteCount == ABSENT ? 0 : 1) - (oldByteCount == ABSENT ? 0 : 1);
-        int addedByteCount = Math.max(newByteCount, 0) - Math.max(oldByteCount, 0);
-        usage.recordChange(arcId, keyPrefix, change.position(), new Usage(addedDocumentCount, addedByteCount));
-        if (newByteCount == ABSENT) {
-            reclaimer.recordPointDeletion(keyPrefix, change.position(), Math.max(oldByteCount, 0));
+    private void recordUsage(long arcId, int keyPrefix, Change change, StoredUsage oldUsage, int weight) {
+        usage.recordChange(
+                arcId,
+                keyPrefix,
+                change.position(),
+                StoredUsage.ZERO.addMultiple(change.getUsage().subtract(oldUsage), weight));
+        if (change.document() == null) {
+            reclaimer.recordPointDeletion(keyPrefix, change.position(), (int) oldUsage.byteCount());
         }
     }
 
@@ -191,10 +194,9 @@ final class BatchTranslator {
         if (damage.isActive()) {
             damage.recordWrite(range);
         }
-        Map<Position, Integer> byteCounts = damage.overlapsUnreadableRange(range) ? null : readByteCounts(range);
-        if (byteCounts == null) {
+        Map<Position, StoredUsage> oldUsages = damage.overlapsUnreadableRange(range) ? null : readUsages(range);
+        if (oldUsages == null) {
             enclosedChanges.clear();
-            sizeReader.getCache().clear();
             target.deleteRange(startKey, endKey);
             rangeDeletionsByKeyPrefix
                     .computeIfAbsent(keyPrefix, _ -> new IntervalSet())
@@ -205,31 +207,30 @@ final class BatchTranslator {
             emptyIntervalTracker.recordRangeDeletion(range);
             return;
         }
-        byteCounts.keySet().removeIf(position -> isRangeDeleted(keyPrefix, position));
-        enclosedChanges.values().forEach(change -> byteCounts.put(change.position(), change.getByteCount()));
-        byteCounts.forEach((position, byteCount) -> {
+        oldUsages.keySet().removeIf(position -> isRangeDeleted(keyPrefix, position));
+        enclosedChanges.values().forEach(change -> oldUsages.put(change.position(), change.getUsage()));
+        oldUsages.forEach((position, oldUsage) -> {
             Change change = new Change(position, null);
             byte[] key = RecordCodec.encodeKey(keyPrefix, position);
             changes.put(key, change);
             expandedBytes += 2L * key.length + POINT_DELETE_OVERHEAD_BYTES;
-            var _ = sizeReader.getCache().replaceSize(key, ABSENT);
-            recordUsage(deletion.arcId(), keyPrefix, change, byteCount);
+            recordUsage(deletion.arcId(), keyPrefix, change, oldUsage, usage.getWeight(deletion.arcId(), key));
         });
     }
 
     /** Returns the sizes of the documents before this batch, or null if they are unreadable or too many for point deletes. */
-    private @Nullable Map<Position, Integer> readByteCounts(KeyRange range) {
+    private @Nullable Map<Position, StoredUsage> readUsages(KeyRange range) {
         int maxCount = expandedBytes < MAX_EXPANDED_BYTES ? MAX_POINT_DELETES_PER_INTERVAL : 0;
-        Map<Position, Integer> byteCounts = new TreeMap<>();
+        Map<Position, StoredUsage> oldUsages = new TreeMap<>();
         try (RocksCursor cursor = new RocksCursor(database, readOptions, range, false, null)) {
             Position position;
-            while (byteCounts.size() <= maxCount && (position = cursor.advance()) != null) {
-                byteCounts.put(position, cursor.getByteCount());
+            while (oldUsages.size() <= maxCount && (position = cursor.advance()) != null) {
+                oldUsages.put(position, cursor.getUsage());
             }
         } catch (DamagedDataException _) {
             return null;
         }
-        return byteCounts.size() > maxCount ? null : byteCounts;
+        return oldUsages.size() > maxCount ? null : oldUsages;
     }
 
     private static byte[] encodeMetadataKey(byte[] key) {

@@ -14,7 +14,7 @@ final class RecordCodec {
     static final int USAGE_PREFIX = 1;
     static final int DAMAGE_PREFIX = 2;
 
-    private static final int VERSION_BYTES = Long.BYTES;
+    static final int VERSION_BYTES = Long.BYTES;
 
     private RecordCodec() {}
 
@@ -58,8 +58,12 @@ final class RecordCodec {
                 position, ByteBuffer.wrap(value).getLong(), Arrays.copyOfRange(value, VERSION_BYTES, valueLength));
     }
 
-    /** Returns {@link StoredDocument#getByteCount} from the length of the encoded document. */
-    static int getByteCount(Position position, int valueLength) {
-        return position.bytes().length + valueLength - VERSION_BYTES;
+    /** Returns the usage of the document whose value has {@code valueLength} bytes. */
+    static StoredUsage decodeUsage(Position position, int valueLength) {
+        return StoredUsage.ofDocument(position, valueLength - VERSION_BYTES, valueLength);
+    }
+
+    static StoredUsage computeUsage(StoredDocument document) {
+        return decodeUsage(document.position(), VERSION_BYTES + document.json().length);
     }
 }

@@ -99,9 +99,9 @@ final class RocksCursor implements DocumentCursor {
         return RecordCodec.decodeDocument(current, length <= buffer.length ? buffer : iterator.value(), length);
     }
 
-    /** Returns the logical size of the current document, without copying it. */
-    int getByteCount() {
-        return RecordCodec.getByteCount(getPosition(), iterator.value(buffer, 0, 0));
+    /** Returns the usage of the current document, without copying it. */
+    StoredUsage getUsage() {
+        return RecordCodec.decodeUsage(getPosition(), iterator.value(buffer, 0, 0));
     }
 
     @Override

@@ -53,11 +53,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
     private RocksDocumentStore(
-            RocksDatabase database,
-            DataDisk disk,
-            FullCompactionSchedule schedule,
-            long memoryBudgetBytes,
-            CallbackDispatcher dispatcher) {
+            RocksDatabase database, DataDisk disk, FullCompactionSchedule schedule, CallbackDispatcher dispatcher) {
         this.database = database;
         this.disk = disk;
         this.dispatcher = dispatcher;
@@ -72,7 +68,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         bulkReader = new WorkerPool("arcstore-bulk-reader", 1, dispatcher, database.getAccessLock());
         flusher = new WorkerPool("arcstore-flusher", 1, dispatcher);
         copier = new WorkerPool("arcstore-file-copier", 1, dispatcher);
-        writer = new StoreWriter(database, memoryBudgetBytes, usage, reclaimer, spaceMonitor, bulkReader, dispatcher);
+        writer = new StoreWriter(database, usage, reclaimer, spaceMonitor, bulkReader, dispatcher);
         salvager = new Salvager(database, writer, dispatcher);
         verifier = new FileVerifier(database, salvager, dispatcher);
         importer = new RocksImporter(
@@ -101,7 +97,6 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                     database,
                     disk,
                     new FullCompactionSchedule(directory, disk, ErasureDeadline.DURATION),
-                    memoryBudgetBytes,
                     new CallbackDispatcher(eventLoop, onFatalError));
             store.startThreads(damagedTableNames);
             return store;
@@ -178,17 +173,13 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     @Override
     public Usage getUsage(long arcId) {
         UsageCounter counter = usage.findPublished(arcId);
-        return counter == null
-                ? Usage.ZERO
-                : new Usage(
-                        Math.max(0, counter.usage().documentCount()),
-                        Math.max(0, counter.usage().byteCount()));
+        return counter == null ? Usage.ZERO : counter.usage().toUsage();
     }
 
     @Override
     public boolean isUsageExact(long arcId) {
         UsageCounter counter = usage.findPublished(arcId);
-        return counter == null || counter.isExact();
+        return counter == null || counter.isMeasured();
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.arcstore.storage;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
-import io.arcstore.model.Usage;
 import io.arcstore.storage.api.DocumentImport;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -44,7 +43,7 @@ final class RocksImporter implements AutoCloseable {
 
     /** Orders an ingestion among the writes of the store. */
     interface Committer {
-        void commitImport(long arcId, Usage usage, Ingestion ingestion);
+        void commitImport(long arcId, StoredUsage usage, Ingestion ingestion);
     }
 
     interface Ingestion {
@@ -93,7 +92,7 @@ final class RocksImporter implements AutoCloseable {
         private final int keyPrefix;
         private final Path file;
         private volatile boolean isOutOfSpace;
-        private volatile Usage usage = Usage.ZERO;
+        private volatile StoredUsage usage = StoredUsage.ZERO;
         private volatile Interval extent = Interval.ALL;
 
         /** An abort can overtake an append that is queued for another thread. */
@@ -153,13 +152,13 @@ final class RocksImporter implements AutoCloseable {
                 }
                 extent = new Interval(start, documents.getLast().position().getSuccessor());
             }
-            long byteCount = 0;
+            StoredUsage total = usage;
             for (StoredDocument document : documents) {
                 fileWriter.put(
                         RecordCodec.encodeKey(keyPrefix, document.position()), RecordCodec.encodeDocument(document));
-                byteCount += document.getByteCount();
+                total = total.add(RecordCodec.computeUsage(document));
             }
-            usage = usage.add(new Usage(documents.size(), byteCount));
+            usage = total;
             if (isLast) {
                 if (usage.documentCount() > 0) {
                     fileWriter.finish();

@@ -1,11 +1,13 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -18,9 +20,6 @@ import org.rocksdb.Status;
  * that is not cached costs a disk read. One thread calls it at a time.
  */
 final class SizeReader implements AutoCloseable {
-    /** The length of a value in a damaged block. */
-    static final int UNREADABLE = Integer.MIN_VALUE;
-
     private static final int MAX_THREAD_COUNT = 8;
     private static final int MIN_KEYS_PER_THREAD = 128;
     /** One seek can show that a run of keys of one root is new, as appended ones are. It costs about this many lookups. */
@@ -29,7 +28,6 @@ final class SizeReader implements AutoCloseable {
     private static final byte[] NO_BYTES = {};
 
     private final RocksDatabase database;
-    private final SizeCache cache;
 
     /** Most replicas never serve the blocks around a replaced document, so caching them costs more than it saves. */
     private final ReadOptions readOptions = new ReadOptions().setFillCache(false);
@@ -37,37 +35,32 @@ final class SizeReader implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("arcstore-store-lookup-", 0).daemon().factory());
 
-    SizeReader(RocksDatabase database, SizeCache cache) {
+    SizeReader(RocksDatabase database) {
         this.database = database;
-        this.cache = cache;
     }
 
-    /** Returns the cache that callers consult first. */
-    SizeCache getCache() {
-        return cache;
-    }
-
-    /** Returns the length of the latest value of each of the ascending keys, or a negative number if it is absent or {@link #UNREADABLE}. */
-    int[] readValueLengths(List<byte[]> keys) {
-        int[] lengths = new int[keys.size()];
+    /** Returns the usage of the latest value of each of the ascending keys: zero if it is absent, and null if it is unreadable. */
+    @Nullable
+    StoredUsage[] readUsages(List<byte[]> keys) {
+        @Nullable StoredUsage[] usages = new StoredUsage[keys.size()];
         int threadCount =
                 Math.min(keys.size() / MIN_KEYS_PER_THREAD, database.options().limitThreadCount(2, MAX_THREAD_COUNT));
         if (threadCount <= 1) {
-            readSlice(keys, 0, keys.size(), lengths);
-            return lengths;
+            readSlice(keys, 0, keys.size(), usages);
+            return usages;
         }
         List<CompletableFuture<Void>> slices = new ArrayList<>();
         for (int index = 0; index < threadCount; index++) {
             int start = keys.size() * index / threadCount;
             int end = keys.size() * (index + 1) / threadCount;
-            slices.add(CompletableFuture.runAsync(() -> readSlice(keys, start, end, lengths), executor));
+            slices.add(CompletableFuture.runAsync(() -> readSlice(keys, start, end, usages), executor));
         }
         try {
             CompletableFuture.allOf(slices.toArray(CompletableFuture<?>[]::new)).join();
         } catch (CompletionException exception) {
             throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
         }
-        return lengths;
+        return usages;
     }
 
     @Override
@@ -94,19 +87,22 @@ final class SizeReader implements AutoCloseable {
         }
     }
 
-    private int readValueLength(byte[] key) throws RocksDBException {
+    private @Nullable StoredUsage readUsage(byte[] key) throws RocksDBException {
         try {
-            return database.rocks().get(readOptions, key, NO_BYTES);
+            int length = database.rocks().get(readOptions, key, NO_BYTES);
+            return length == RocksDB.NOT_FOUND
+                    ? StoredUsage.ZERO
+                    : RecordCodec.decodeUsage(new Position(RecordCodec.decodeKeySuffix(key)), length);
         } catch (RocksDBException exception) {
             if (database.restoreAfterFailure(exception)) {
-                return readValueLength(key);
+                return readUsage(key);
             }
             database.reportDamageOrThrow(exception);
-            return UNREADABLE;
+            return null;
         }
     }
 
-    private void readSlice(List<byte[]> keys, int start, int end, int[] lengths) {
+    private void readSlice(List<byte[]> keys, int start, int end, @Nullable StoredUsage[] usages) {
         try {
             for (int index = start; index < end; ) {
                 int runEnd = index + 1;
@@ -116,7 +112,7 @@ final class SizeReader implements AutoCloseable {
                 boolean isNew =
                         runEnd - index >= MIN_KEYS_PER_SEEK && isRangeEmpty(keys.get(index), keys.get(runEnd - 1));
                 for (; index < runEnd; index++) {
-                    lengths[index] = isNew ? RocksDB.NOT_FOUND : readValueLength(keys.get(index));
+                    usages[index] = isNew ? StoredUsage.ZERO : readUsage(keys.get(index));
                 }
             }
         } catch (RocksDBException exception) {

@@ -74,7 +74,7 @@ final class SpaceReclaimer implements AutoCloseable {
 
     /** @param counter null if the arc is no longer tracked */
     void recordUsage(long arcId, @Nullable UsageCounter counter) {
-        if (counter == null || !counter.isExact()) {
+        if (counter == null || !counter.isMeasured()) {
             pendingUpdates.add(() -> policy.resetArcSize(arcId));
         } else {
             KeyRange range = new KeyRange(counter.keyPrefix(), counter.interval());

@@ -125,7 +125,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
             measuredVersion = version;
             tables = TableStatistics.measureTables(rocks);
         }
-        long garbageBytes = tables.estimateGarbageBytes(usage.sumPublished());
+        long garbageBytes = tables.estimateGarbageBytes(usage.sumPublished(), usage.computeMaxError());
         isBacklogLarge = tables.topLevelBytes() > disk.getTotalBytes() / 16
                 || (reclaimer.isBusy() && garbageBytes > Math.max(MIN_BACKLOG_GARBAGE_BYTES, tables.fileBytes() / 2));
         reclaimer.reportGarbage(Horizon.measureHorizon(rocks), tables.fileBytes(), garbageBytes);

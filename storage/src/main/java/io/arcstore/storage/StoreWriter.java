@@ -1,6 +1,5 @@
 package io.arcstore.storage;
 
-import io.arcstore.model.Usage;
 import io.arcstore.storage.api.StoreOperation;
 import java.io.IOException;
 import java.util.List;
@@ -42,7 +41,6 @@ final class StoreWriter implements AutoCloseable {
 
     StoreWriter(
             RocksDatabase database,
-            long memoryBudgetBytes,
             UsageTable usage,
             SpaceReclaimer reclaimer,
             StoreSpaceMonitor spaceMonitor,
@@ -52,7 +50,7 @@ final class StoreWriter implements AutoCloseable {
         this.usage = usage;
         this.reclaimer = reclaimer;
         this.spaceMonitor = spaceMonitor;
-        sizeReader = new SizeReader(database, new SizeCache(memoryBudgetBytes / 128));
+        sizeReader = new SizeReader(database);
         damage = new DamageTable(database);
         thread = new WorkerPool("arcstore-store-writer", 1, dispatcher, writeLock);
         measurer =
@@ -91,11 +89,11 @@ final class StoreWriter implements AutoCloseable {
         }
     }
 
-    void commitImport(long arcId, Usage importedUsage, RocksImporter.Ingestion ingestion) {
+    void commitImport(long arcId, StoredUsage importedUsage, RocksImporter.Ingestion ingestion) {
         submitTask(() -> {
             List<KeyRange> lostRanges = ingestion.ingestDocuments();
             writeInternalBatch(_ -> {
-                clearCaches();
+                emptyIntervalTracker.clear();
                 usage.recordImport(arcId, importedUsage);
                 for (KeyRange lostRange : lostRanges) {
                     damage.markRange(lostRange);
@@ -115,7 +113,7 @@ final class StoreWriter implements AutoCloseable {
             writeInternalBatch(invalidation);
             database.flushMemtables(true);
             database.reopenWithoutTables(names, () -> {
-                clearCaches();
+                emptyIntervalTracker.clear();
                 publishState(latestState.batchCount());
             });
             writeInternalBatch(invalidation);
@@ -128,7 +126,7 @@ final class StoreWriter implements AutoCloseable {
     void endSalvage() throws RocksDBException {
         writeInternalBatch(_ -> {
             damage.clearUnreadableRanges();
-            usage.invalidateCounters(counter -> !counter.isExact());
+            usage.invalidateCounters(counter -> !counter.isMeasured());
         });
     }
 
@@ -235,10 +233,5 @@ final class StoreWriter implements AutoCloseable {
         }
         snapshot.setEmptyIntervals(emptyIntervalTracker.getEmptyIntervals());
         return snapshot;
-    }
-
-    private void clearCaches() {
-        emptyIntervalTracker.clear();
-        sizeReader.getCache().clear();
     }
 }

@@ -1,6 +1,5 @@
 package io.arcstore.storage;
 
-import io.arcstore.model.Usage;
 import java.util.List;
 import java.util.Map;
 import org.rocksdb.ColumnFamilyMetaData;
@@ -15,7 +14,7 @@ import org.rocksdb.RocksDBException;
  * @param topLevelBytes level 0 and the level below it, which one compaction rewrites whole
  */
 record TableStatistics(long fileBytes, long rawBytes, long topLevelBytes) {
-    /** The key prefix, the sequence number and the version, which {@link Usage} does not count. */
+    /** The key prefix, the sequence number and the version, which {@link StoredUsage} does not count. */
     private static final int OVERHEAD_BYTES_PER_DOCUMENT = 1 + 2 * Long.BYTES;
 
     /** Added to both sizes, so that a few documents do not decide the compression ratio. */
@@ -37,9 +36,13 @@ record TableStatistics(long fileBytes, long rawBytes, long topLevelBytes) {
         return (rawBytes + PRIOR_BYTES) / (ParitySidecar.addSidecarBytes(fileBytes) + PRIOR_BYTES);
     }
 
-    /** Estimates the file bytes that a full compaction would free, if the store holds the documents of {@code live}. */
-    long estimateGarbageBytes(Usage live) {
-        double liveBytes = (double) live.byteCount() + OVERHEAD_BYTES_PER_DOCUMENT * (double) live.documentCount();
+    /**
+     * Estimates the file bytes that a full compaction would free, if the store holds the documents of {@code live} and up to the
+     * share {@code maxError} more.
+     */
+    long estimateGarbageBytes(StoredUsage live, double maxError) {
+        double liveBytes = (1 + maxError)
+                * (double) (live.byteCount() - live.savedBytes() + OVERHEAD_BYTES_PER_DOCUMENT * live.documentCount());
         return liveBytes >= rawBytes ? 0 : (long) (fileBytes * (1 - liveBytes / rawBytes));
     }
 }

@@ -2,7 +2,6 @@ package io.arcstore.storage;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import io.arcstore.model.Usage;
 import io.arcstore.storage.api.DamagedDataException;
 import java.util.concurrent.Executor;
 
@@ -17,31 +16,32 @@ record UsageMeasurer(UsageTable usage, WorkerPool bulkReader, Executor writer) {
 
     /** Counts an arc in a {@code snapshot} of the state that {@code counter} describes. Later changes are counted as usual. */
     void startMeasurement(long arcId, UsageCounter counter, SharedSnapshot snapshot) {
-        bulkReader.submitTask(() -> continueMeasurement(arcId, counter, snapshot, counter.interval(), Usage.ZERO));
+        bulkReader.submitTask(
+                () -> continueMeasurement(arcId, counter, snapshot, counter.interval(), StoredUsage.ZERO));
     }
 
     private void continueMeasurement(
-            long arcId, UsageCounter counter, SharedSnapshot snapshot, Interval remaining, Usage measured) {
+            long arcId, UsageCounter counter, SharedSnapshot snapshot, Interval remaining, StoredUsage measured) {
         UsageCounter current = usage.findPublished(arcId);
         if (current == null || current.measurementId() != counter.measurementId()) {
             snapshot.release();
             return;
         }
         long documentCount = 0;
-        long byteCount = 0;
+        StoredUsage counted = measured;
         Position next;
         try (RocksView view = new RocksView(snapshot, null)) {
             RocksCursor cursor = view.openRocksCursor(counter.keyPrefix(), remaining, false);
             while ((next = cursor.advance()) != null && documentCount < STEP_DOCUMENTS) {
                 documentCount++;
-                byteCount += cursor.getByteCount();
+                counted = counted.add(cursor.getUsage());
             }
         } catch (DamagedDataException _) {
             // The end of the salvage restarts the measurement.
             snapshot.release();
             return;
         }
-        Usage total = measured.add(new Usage(documentCount, byteCount));
+        StoredUsage total = counted;
         if (next != null) {
             Interval rest = new Interval(next, remaining.end());
             bulkReader.submitTask(() -> continueMeasurement(arcId, counter, snapshot, rest, total));

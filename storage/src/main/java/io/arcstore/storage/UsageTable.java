@@ -1,5 +1,6 @@
 package io.arcstore.storage;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
@@ -20,8 +21,20 @@ import org.rocksdb.WriteBatch;
 /**
  * The usage counters of a store. The writer thread changes them, stores the changes in the same RocksDB batch as the
  * documents, and then publishes them to other threads.
+ *
+ * <p>Counting a change needs the size of the document that it replaces, which can cost a disk read. An arc of many small
+ * documents therefore counts only the changes of a fixed sample of keys, each several times. The error does not grow with
+ * the number of writes: its deviation is at most the square root of {@link #SAMPLE_WEIGHT} times the number of documents.
  */
 final class UsageTable {
+    static final int SAMPLE_WEIGHT = 16;
+
+    /** The deviation is 2% here, and falls as the arc grows. An arc is measured again below half of it. */
+    static final int MIN_SAMPLED_DOCUMENTS = 32_768;
+
+    /** The bound of the error in bytes, in deviations. It allows for documents of uneven sizes. */
+    private static final int MAX_ERROR_DEVIATIONS = 6;
+
     private final RocksDatabase database;
     private final Map<Long, UsageCounter> counters = new HashMap<>();
     private final Set<Long> changedArcIds = new HashSet<>();
@@ -45,8 +58,41 @@ final class UsageTable {
     }
 
     /** Returns the usage of all arcs as of the last written batch. Any thread may call it. */
-    Usage sumPublished() {
-        return publishedCounters.values().stream().map(UsageCounter::usage).reduce(Usage.ZERO, Usage::add);
+    StoredUsage sumPublished() {
+        return publishedCounters.values().stream().map(UsageCounter::usage).reduce(StoredUsage.ZERO, StoredUsage::add);
+    }
+
+    /** Returns the share by which sampling may have made {@link #sumPublished} too low. Any thread may call it. */
+    double computeMaxError() {
+        double variance = 0;
+        double totalBytes = 1;
+        for (UsageCounter counter : publishedCounters.values()) {
+            double byteCount = (double) counter.usage().toUsage().byteCount();
+            totalBytes += byteCount;
+            if (counter.isSampled()) {
+                variance += SAMPLE_WEIGHT
+                        * byteCount
+                        * byteCount
+                        / (double) counter.usage().documentCount();
+            }
+        }
+        return MAX_ERROR_DEVIATIONS * Math.sqrt(variance) / totalBytes;
+    }
+
+    /** Returns how many times a change of the document at {@code key} counts for an arc, which is 0 if that is not tracked. */
+    int getWeight(long arcId, byte[] key) {
+        UsageCounter counter = counters.get(arcId);
+        if (counter == null || !counter.isSampled()) {
+            return counter == null ? 0 : 1;
+        }
+        return Hashing.xxh3_64().hashBytesToLong(key) % SAMPLE_WEIGHT == 0 ? SAMPLE_WEIGHT : 0;
+    }
+
+    /** Returns 0 if the arc is empty or not tracked. */
+    long getMeanDocumentBytes(long arcId) {
+        UsageCounter counter = counters.get(arcId);
+        Usage total = counter == null ? Usage.ZERO : counter.usage().toUsage();
+        return total.byteCount() / Math.max(1, total.documentCount());
     }
 
     boolean isTracked(long arcId) {
@@ -57,7 +103,11 @@ final class UsageTable {
         putCounter(
                 operation.arcId(),
                 new UsageCounter(
-                        operation.keyPrefix(), operation.interval(), operation.estimate(), ++lastMeasurementId));
+                        operation.keyPrefix(),
+                        operation.interval(),
+                        StoredUsage.ofEstimate(operation.estimate()),
+                        ++lastMeasurementId,
+                        false));
     }
 
     void untrackArc(long arcId) {
@@ -65,14 +115,25 @@ final class UsageTable {
         changedArcIds.add(arcId);
     }
 
-    void recordChange(long arcId, int keyPrefix, Position position, Usage change) {
+    void recordChange(long arcId, int keyPrefix, Position position, StoredUsage change) {
         UsageCounter counter = counters.get(arcId);
-        if (counter != null && counter.covers(keyPrefix, position)) {
-            putCounter(arcId, counter.withUsage(counter.usage().add(change), counter.measurementId()));
+        if (counter == null || !counter.covers(keyPrefix, position)) {
+            return;
+        }
+        StoredUsage total = counter.usage().add(change);
+        long minCount = counter.isSampled() ? MIN_SAMPLED_DOCUMENTS / 2 : MIN_SAMPLED_DOCUMENTS;
+        if (counter.isMeasured()
+                && total.documentCount() >= minCount
+                && Math.max(total.largeCount(), change.largeCount()) <= 0) {
+            putCounter(arcId, counter.withSampledUsage(total));
+        } else {
+            putCounter(
+                    arcId,
+                    counter.withUsage(total, counter.isSampled() ? ++lastMeasurementId : counter.measurementId()));
         }
     }
 
-    void recordImport(long arcId, Usage imported) {
+    void recordImport(long arcId, StoredUsage imported) {
         UsageCounter counter = counters.get(arcId);
         if (counter != null) {
             recordChange(arcId, counter.keyPrefix(), counter.interval().start(), imported);
@@ -86,7 +147,7 @@ final class UsageTable {
             putCounter(
                     arcId,
                     interval.encloses(counter.interval())
-                            ? counter.withUsage(Usage.ZERO, 0)
+                            ? counter.withUsage(StoredUsage.ZERO, 0)
                             : counter.withUsage(counter.usage(), ++lastMeasurementId));
         }
     }
@@ -108,12 +169,10 @@ final class UsageTable {
     }
 
     /** Corrects a counter by the error that {@code initial} had, unless a later measurement has superseded this one. */
-    void recordMeasurement(long arcId, UsageCounter initial, Usage measured) {
+    void recordMeasurement(long arcId, UsageCounter initial, StoredUsage measured) {
         UsageCounter counter = counters.get(arcId);
         if (counter != null && counter.measurementId() == initial.measurementId()) {
-            Usage correction = new Usage(
-                    measured.documentCount() - initial.usage().documentCount(),
-                    measured.byteCount() - initial.usage().byteCount());
+            StoredUsage correction = measured.subtract(initial.usage());
             putCounter(arcId, counter.withUsage(counter.usage().add(correction), 0));
         }
     }

@@ -1,6 +1,7 @@
 package io.arcstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.StoredDocument;
@@ -201,6 +202,53 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
                     .map(index -> isDescending ? deletedCount - index : 1 + index)
                     .<StoreOperation>mapToObj(child -> new DeleteDocument(ARC_ID, 0, encodeChild(0, child)))
                     .toList());
+        }
+    }
+
+    @Test
+    void usageOfManySmallDocumentsIsSampledWithoutDrift() {
+        writeSampledArc();
+        Usage sampled = store.getUsage(ARC_ID);
+        assertThat(sampled.documentCount()).isNotEqualTo(100_000).isCloseTo(100_000, withinPercentage(4));
+
+        for (int root = 0; root < 100; root++) {
+            writeBatch(createPuts(root, 0, 1000));
+        }
+        awaitCallback(store::flush);
+        reopenStore();
+
+        assertThat(store.isUsageExact(ARC_ID)).isTrue();
+        assertThat(store.getUsage(ARC_ID)).isEqualTo(sampled);
+    }
+
+    @Test
+    void sampledUsageBecomesExactWhenTheArcShrinks() {
+        writeSampledArc();
+
+        for (int root = 1; root < 100; root++) {
+            writeBatch(List.of(new DeleteInterval(ARC_ID, 0, Interval.ofSubtree(encodeRoot(root)))));
+        }
+
+        assertThat(awaitExactUsage(ARC_ID).documentCount()).isEqualTo(1000);
+    }
+
+    @Test
+    void sampledUsageBecomesExactWithALargeDocument() {
+        writeSampledArc();
+        byte[] json = new byte[StoredUsage.MIN_LARGE_BYTES];
+
+        writeBatch(List.of(new PutDocument(ARC_ID, 0, new StoredDocument(encodeRoot(100), 1, json))));
+        assertThat(awaitExactUsage(ARC_ID).documentCount()).isEqualTo(100_001);
+        writeBatch(createPuts(100, 0, 999));
+
+        assertThat(store.getUsage(ARC_ID).documentCount()).isEqualTo(101_000);
+    }
+
+    private void writeSampledArc() {
+        writeBatch(List.of(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO)));
+        var _ = awaitExactUsage(ARC_ID);
+        for (int root = 0; root < 100; root++) {
+            writeBatch(createPuts(root, 0, 1000));
         }
     }
 

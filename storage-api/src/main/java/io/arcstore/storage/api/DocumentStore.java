@@ -44,7 +44,7 @@ public interface DocumentStore extends StoreReader {
     /** Opens a snapshot of exactly the batches passed to {@link #write} so far. */
     StoreSnapshot openSnapshot();
 
-    /** Returns the usage of a tracked arc, as of the batches written; zero if it is not tracked. */
+    /** Returns the usage of a tracked arc, as of the batches written; zero if it is not tracked. Above 16,384 documents it can be off by a few percent. */
     Usage getUsage(long arcId);
 
     /** Returns false while {@link #getUsage} is only an estimate, because the store is still measuring the arc. */
