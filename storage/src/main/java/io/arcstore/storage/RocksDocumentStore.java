@@ -30,11 +30,6 @@ import org.rocksdb.RocksDBException;
  * Damage goes to the {@link TableRestorer}, and then to the {@link Salvager}.
  */
 public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
-    /** Cold reads wait for the disk, so there are more readers than cores. Idle threads exit. */
-    private static final int MAX_READER_COUNT = 8;
-    /** Leaves one for small reads beside a large read and a large write. */
-    private static final int MIN_READER_COUNT = 3;
-
     private final RocksDatabase database;
     private final DataDisk disk;
     private final CallbackDispatcher dispatcher;
@@ -62,7 +57,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         spaceMonitor = new StoreSpaceMonitor(database, disk, usage, reclaimer, dispatcher);
         readers = new WorkerPool(
                 "arcstore-reader",
-                database.options().limitThreadCount(MIN_READER_COUNT, MAX_READER_COUNT),
+                () -> database.options().getMaxReaderCount(spaceMonitor.hasLargeDocuments()),
                 dispatcher,
                 database.getAccessLock());
         bulkReader = new WorkerPool("arcstore-bulk-reader", 1, dispatcher, database.getAccessLock());

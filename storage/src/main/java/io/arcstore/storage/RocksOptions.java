@@ -41,6 +41,15 @@ final class RocksOptions implements AutoCloseable {
     /** A cursor, a lookup or a compaction holds blocks outside the budget, each of which can be a whole document. */
     private static final long BUDGET_BYTES_PER_THREAD = 64 << 20;
 
+    /** The same if no document is large. */
+    private static final long BUDGET_BYTES_PER_SMALL_READER = 4 << 20;
+
+    /** Cold reads wait for the disk, so there are many more readers than cores. Idle threads exit. */
+    private static final int MAX_READER_COUNT = 64;
+
+    /** Leaves one for small reads beside a large read and a large write. */
+    private static final int MIN_READER_COUNT = 3;
+
     private static final long BUDGET_BYTES_PER_TOP_LEVEL_FILE = 10 << 20;
     /** A page costs a disk read in each level that has a part of its root, so all but the last level stay small. */
     private static final int LEVEL_MULTIPLIER = 25;
@@ -87,6 +96,11 @@ final class RocksOptions implements AutoCloseable {
     /** Returns how many threads of one kind may read tables at once. */
     int limitThreadCount(int minCount, int maxCount) {
         return (int) Math.min(maxCount, minCount + memoryBudgetBytes / BUDGET_BYTES_PER_THREAD);
+    }
+
+    int getMaxReaderCount(boolean hasLargeDocuments) {
+        long bytesPerReader = hasLargeDocuments ? BUDGET_BYTES_PER_THREAD : BUDGET_BYTES_PER_SMALL_READER;
+        return (int) Math.min(MAX_READER_COUNT, MIN_READER_COUNT + memoryBudgetBytes / bytesPerReader);
     }
 
     /** Returns the number of files in level 0 at which writes of large documents wait for its compaction. */

@@ -33,6 +33,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
     private final AtomicBoolean isFlushRequested = new AtomicBoolean();
 
     private volatile boolean isBacklogLarge;
+    private volatile boolean hasLargeDocuments = true;
 
     // Guarded by disk.
     private TableStatistics tables = new TableStatistics(0, 0, 0);
@@ -94,6 +95,11 @@ final class StoreSpaceMonitor implements AutoCloseable {
         }
     }
 
+    /** Returns whether a reader may meet a large block. */
+    boolean hasLargeDocuments() {
+        return hasLargeDocuments;
+    }
+
     @Override
     public void close() {
         disk.setStorePoller(null);
@@ -125,7 +131,9 @@ final class StoreSpaceMonitor implements AutoCloseable {
             measuredVersion = version;
             tables = TableStatistics.measureTables(rocks);
         }
-        long garbageBytes = tables.estimateGarbageBytes(usage.sumPublished(), usage.computeMaxError());
+        StoredUsage live = usage.sumPublished();
+        hasLargeDocuments = live.largeCount() > 0;
+        long garbageBytes = tables.estimateGarbageBytes(live, usage.computeMaxError());
         isBacklogLarge = tables.topLevelBytes() > disk.getTotalBytes() / 16
                 || (reclaimer.isBusy() && garbageBytes > Math.max(MIN_BACKLOG_GARBAGE_BYTES, tables.fileBytes() / 2));
         reclaimer.reportGarbage(Horizon.measureHorizon(rocks), tables.fileBytes(), garbageBytes);

@@ -1,9 +1,12 @@
 package io.arcstore.storage;
 
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -17,9 +20,17 @@ final class WorkerPool implements AutoCloseable {
 
     private static final long IDLE_TIMEOUT_SECONDS = 10;
 
+    /** It wakes the thread that became idle last, whose caches are warm, and so lets the others exit. */
     private final ThreadPoolExecutor executor;
+
+    private final String name;
+    private final IntSupplier maxThreadCount;
     private final CallbackDispatcher dispatcher;
     private final @Nullable Lock taskLock;
+
+    // Guarded by this.
+    private final Deque<Task> queuedTasks = new ArrayDeque<>();
+    private int runningCount;
 
     interface Task {
         void run() throws Exception;
@@ -29,46 +40,87 @@ final class WorkerPool implements AutoCloseable {
         this(name, threadCount, dispatcher, null);
     }
 
-    /** @param taskLock held while a task runs */
     WorkerPool(String name, int threadCount, CallbackDispatcher dispatcher, @Nullable Lock taskLock) {
+        this(name, () -> threadCount, dispatcher, taskLock);
+    }
+
+    /**
+     * @param maxThreadCount how many tasks may run at once, at least 1
+     * @param taskLock held while a task runs
+     */
+    WorkerPool(String name, IntSupplier maxThreadCount, CallbackDispatcher dispatcher, @Nullable Lock taskLock) {
+        this.name = name;
+        this.maxThreadCount = maxThreadCount;
         this.taskLock = taskLock;
         this.dispatcher = dispatcher;
         executor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
+                0,
+                Integer.MAX_VALUE,
                 IDLE_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
+                new SynchronousQueue<>(),
                 Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
-                (_, _) -> dispatcher.reportFailure(
-                        new IllegalStateException("queue " + name + " exceeds " + MAX_QUEUED_TASKS + " tasks")));
-        executor.allowCoreThreadTimeOut(true);
+                new ThreadPoolExecutor.DiscardPolicy());
     }
 
     void submitTask(Task task) {
-        executor.execute(() -> {
-            if (taskLock != null) {
-                taskLock.lock();
-            }
-            try {
-                if (!dispatcher.isStopped()) {
-                    task.run();
-                }
-            } catch (RocksDBException exception) {
-                dispatcher.reportFailure(RocksErrors.toFatalError(exception));
-            } catch (Throwable failure) {
-                dispatcher.reportFailure(failure);
-            } finally {
-                if (taskLock != null) {
-                    taskLock.unlock();
-                }
-            }
-        });
+        int queuedCount;
+        Task first;
+        synchronized (this) {
+            queuedTasks.addLast(task);
+            queuedCount = queuedTasks.size();
+            first = startQueuedTask();
+        }
+        if (first != null) {
+            executor.execute(() -> runTasks(first));
+        } else if (queuedCount > MAX_QUEUED_TASKS) {
+            dispatcher.reportFailure(
+                    new IllegalStateException("queue " + name + " exceeds " + MAX_QUEUED_TASKS + " tasks"));
+        }
     }
 
     /** Waits for the running tasks. The dispatcher must be stopped first. */
     @Override
     public void close() {
         executor.close();
+    }
+
+    private synchronized @Nullable Task startQueuedTask() {
+        if (queuedTasks.isEmpty() || runningCount >= maxThreadCount.getAsInt()) {
+            return null;
+        }
+        runningCount++;
+        return queuedTasks.removeFirst();
+    }
+
+    /** Ends a running task, and returns the next one for its thread. */
+    private synchronized @Nullable Task finishTask() {
+        runningCount--;
+        return startQueuedTask();
+    }
+
+    private void runTasks(Task first) {
+        for (Task task = first; task != null; task = finishTask()) {
+            runTask(task);
+        }
+    }
+
+    private void runTask(Task task) {
+        if (taskLock != null) {
+            taskLock.lock();
+        }
+        try {
+            if (!dispatcher.isStopped()) {
+                task.run();
+            }
+        } catch (RocksDBException exception) {
+            dispatcher.reportFailure(RocksErrors.toFatalError(exception));
+        } catch (Throwable failure) {
+            dispatcher.reportFailure(failure);
+        } finally {
+            if (taskLock != null) {
+                taskLock.unlock();
+            }
+        }
     }
 }
