@@ -104,6 +104,27 @@
               <silent>true</silent>
             </configuration>
           </execution>
+          <!-- Likewise. Its loader asks for a name that already starts with "lib", which the JVM then prefixes again. -->
+          <execution>
+            <id>unpack-zstd-library</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni</includeArtifactIds>
+              <includes>linux/${os.arch}/*.so</includes>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">
+                  <pattern>^.*/</pattern>
+                  <replacement>lib</replacement>
+                </fileMapper>
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
+              <silent>true</silent>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <!-- This jar is written last: the launcher compares its modification time with that of the sources. -->

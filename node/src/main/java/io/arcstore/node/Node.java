@@ -27,6 +27,7 @@ import io.arcstore.node.replica.ReplicaEnvironment;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.replica.ResultEviction;
 import io.arcstore.node.snapshot.BacklogAdmission;
+import io.arcstore.node.snapshot.DictionaryService;
 import io.arcstore.node.snapshot.LogRetention;
 import io.arcstore.node.snapshot.ReadLatencyMonitor;
 import io.arcstore.node.snapshot.SnapshotReceiver;
@@ -96,6 +97,7 @@ public final class Node implements NodeEndpoint {
     private final ReadLatencyMonitor readLatency;
     private final LogRetention logRetention;
     private final ResultEviction resultEviction;
+    private final DictionaryService dictionaries;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final BacklogAdmission backlogAdmission;
@@ -149,6 +151,7 @@ public final class Node implements NodeEndpoint {
                 options.checkpointBytes());
         audit = new LeadershipAudit(context, replicas);
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
+        dictionaries = new DictionaryService(nodeId, store, topology, outbox, scheduler::getNanos);
         snapshotSender = new SnapshotSender(context, replicas, readLatency);
         logRetention = new LogRetention(
                 peers, replicas, snapshotSender, options.memory().retainedLogBytes());
@@ -381,6 +384,8 @@ public final class Node implements NodeEndpoint {
             case LedArcs ledArcs -> audit.onLedArcs(peerId, ledArcs);
             case SnapshotRequest request -> snapshotSender.onRequest(peerId, request);
             case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
+            case PeerMessage.DictionaryQuery query -> dictionaries.onQuery(peerId, query);
+            case PeerMessage.DictionaryUpdate update -> dictionaries.onUpdate(update);
             case TopologyQuery query -> topologyService.onQuery(peerId, query);
             case TopologyUpdate update -> topologyService.onUpdate(update.delta());
             case StatusQuery query -> controller.getStatusRelay().onQuery(peerId, query);
@@ -409,6 +414,7 @@ public final class Node implements NodeEndpoint {
         }
         logRetention.trimLogs();
         resultEviction.runMaintenance();
+        dictionaries.runMaintenance(replicas::sumStoredBytes);
         snapshotSender.closeIdleTransfers();
         snapshotReceiver.runTimeouts();
         repair.runMaintenance();

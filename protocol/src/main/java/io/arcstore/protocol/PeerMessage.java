@@ -1,5 +1,6 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Position;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.format.OptionalField;
@@ -85,6 +86,16 @@ public sealed interface PeerMessage {
             boolean isUrgent,
             @OptionalField(1) long arcBytes)
             implements PeerMessage {}
+
+    /** Asks for a {@link DictionaryUpdate} if the receiver has a dictionary above {@code rank}. */
+    @Tag(24001)
+    @Since(5)
+    record DictionaryQuery(long rank) implements PeerMessage {}
+
+    /** The dictionary with which the sender compresses. */
+    @Tag(24002)
+    @Since(5)
+    record DictionaryUpdate(CompressionDictionary dictionary) implements PeerMessage {}
 
     /** Asks for a {@link TopologyUpdate}. */
     @Tag(40781)

@@ -1,11 +1,14 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.CompressionDictionary;
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreOperation;
+import io.arcstore.storage.api.StoreOperation.AddDictionary;
 import io.arcstore.storage.api.StoreOperation.DeleteDocument;
 import io.arcstore.storage.api.StoreOperation.DeleteInterval;
 import io.arcstore.storage.api.StoreOperation.DeleteMetadata;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -42,6 +46,9 @@ final class BatchTranslator {
     /** The heap of a point delete, apart from its position and its key. */
     private static final int POINT_DELETE_OVERHEAD_BYTES = 200;
 
+    /** Only a bulk load has such batches. It may take every core, whereas other writes must leave them to reads. */
+    private static final long MIN_PARALLEL_BYTES = 3 << 20;
+
     private final RocksDatabase database;
     private final ReadOptions readOptions;
     private final SizeReader sizeReader;
@@ -60,7 +67,7 @@ final class BatchTranslator {
     private record UncountedChange(long arcId, byte[] key, Change change, int weight) {}
 
     /** @param document null for a deletion */
-    private record Change(Position position, @Nullable StoredDocument document) {
+    private record Change(Position position, @Nullable EncodedDocument document) {
         StoredUsage getUsage() {
             return document == null ? StoredUsage.ZERO : RecordCodec.computeUsage(document);
         }
@@ -87,10 +94,11 @@ final class BatchTranslator {
     }
 
     void translateBatch(List<StoreOperation> batch) throws RocksDBException {
+        Iterator<EncodedDocument> compressedPuts = compressPuts(batch).iterator();
         for (StoreOperation operation : batch) {
             switch (operation) {
                 case PutDocument(long arcId, int keyPrefix, StoredDocument document) ->
-                    changeDocument(arcId, keyPrefix, new Change(document.position(), document));
+                    changeDocument(arcId, keyPrefix, new Change(document.position(), compressedPuts.next()));
                 case DeleteDocument(long arcId, int keyPrefix, Position position) ->
                     changeDocument(arcId, keyPrefix, new Change(position, null));
                 case DeleteInterval deletion -> deleteInterval(deletion);
@@ -99,6 +107,8 @@ final class BatchTranslator {
                 case PutMetadata(byte[] key, byte[] value) ->
                     target.put(database.metadata(), encodeMetadataKey(key), value);
                 case DeleteMetadata(byte[] key) -> target.delete(database.metadata(), encodeMetadataKey(key));
+                case AddDictionary(CompressionDictionary dictionary) ->
+                    target.put(database.metadata(), DictionaryTable.encodeKey(dictionary), dictionary.content());
                 case TrackUsage tracking -> {
                     countChanges();
                     usage.trackArc(tracking);
@@ -108,18 +118,35 @@ final class BatchTranslator {
         }
         countChanges();
         for (Map.Entry<byte[], Change> entry : changes.entrySet()) {
-            StoredDocument document = entry.getValue().document();
+            EncodedDocument document = entry.getValue().document();
             int keyPrefix = RecordCodec.decodeKeyPrefix(entry.getKey());
             if (document == null) {
                 emptyIntervalTracker.recordDeletion(keyPrefix, entry.getValue().position());
                 target.delete(entry.getKey());
             } else {
                 emptyIntervalTracker.recordPut(keyPrefix, document.position());
-                target.put(entry.getKey(), RecordCodec.encodeDocument(document));
+                target.put(entry.getKey(), RecordCodec.encodeValue(document));
             }
         }
         usage.writeChanges(target);
         damage.writeChanges(readOptions, target);
+    }
+
+    private List<EncodedDocument> compressPuts(List<StoreOperation> batch) {
+        List<EncodedDocument> documents = new ArrayList<>();
+        long byteCount = 0;
+        for (StoreOperation operation : batch) {
+            if (operation instanceof PutDocument put) {
+                documents.add(EncodedDocument.ofPlain(put.document()));
+                byteCount += put.document().json().length;
+            }
+        }
+        if (database.getDictionaries().findCompressor() == null) {
+            return documents;
+        }
+        return (byteCount >= MIN_PARALLEL_BYTES ? documents.parallelStream() : documents.stream())
+                .map(database.getDictionaries()::compressDocument)
+                .toList();
     }
 
     private void changeDocument(long arcId, int keyPrefix, Change change) {

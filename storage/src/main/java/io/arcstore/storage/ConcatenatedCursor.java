@@ -1,5 +1,6 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -61,6 +62,12 @@ final class ConcatenatedCursor implements DocumentCursor {
     public StoredDocument getDocument() {
         return Objects.requireNonNull(current, "the cursor is not at a document")
                 .getDocument();
+    }
+
+    @Override
+    public EncodedDocument getEncodedDocument() {
+        return Objects.requireNonNull(current, "the cursor is not at a document")
+                .getEncodedDocument();
     }
 
     @Override

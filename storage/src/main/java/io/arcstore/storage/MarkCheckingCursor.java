@@ -1,5 +1,6 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -37,6 +38,11 @@ final class MarkCheckingCursor implements DocumentCursor {
     @Override
     public StoredDocument getDocument() {
         return delegate.getDocument();
+    }
+
+    @Override
+    public EncodedDocument getEncodedDocument() {
+        return delegate.getEncodedDocument();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -22,14 +23,16 @@ final class PrefetchedRange {
     static final int MAX_DOCUMENT_COUNT = 48;
     private static final int MAX_VALUE_BYTES = 64 << 10;
 
+    private final DictionaryTable dictionaries;
     private final int keyPrefix;
     private final List<Position> positions = new ArrayList<>(16);
-    private final List<byte[]> values = new ArrayList<>(16);
+    private final List<EncodedDocument> documents = new ArrayList<>(16);
 
     /** The interval whose documents are all in {@link #positions}. */
     private Interval covered;
 
-    private PrefetchedRange(KeyRange range) {
+    private PrefetchedRange(DictionaryTable dictionaries, KeyRange range) {
+        this.dictionaries = dictionaries;
         keyPrefix = range.keyPrefix();
         covered = range.interval();
     }
@@ -39,7 +42,7 @@ final class PrefetchedRange {
         RootIterator iterator = database.getRootIterators().acquireIterator(database.rocks(), snapshot);
         boolean isReusable = false;
         try {
-            PrefetchedRange prefetched = new PrefetchedRange(range);
+            PrefetchedRange prefetched = new PrefetchedRange(database.getDictionaries(), range);
             isReusable = prefetched.copyValues(iterator.seekRange(range, snapshot));
             return prefetched;
         } catch (RocksDBException _) {
@@ -83,7 +86,8 @@ final class PrefetchedRange {
                 return remainingBytes >= 0;
             }
             positions.add(position);
-            values.add(length <= buffer.length ? Arrays.copyOf(buffer, length) : iterator.value());
+            documents.add(
+                    RecordCodec.decodeValue(position, length <= buffer.length ? buffer : iterator.value(), length));
         }
         iterator.status();
         return true;
@@ -96,7 +100,7 @@ final class PrefetchedRange {
     }
 
     private StoredDocument decodeDocument(int index) {
-        return RecordCodec.decodeDocument(positions.get(index), values.get(index), values.get(index).length);
+        return dictionaries.decompressDocument(documents.get(index));
     }
 
     private final class Cursor implements DocumentCursor {

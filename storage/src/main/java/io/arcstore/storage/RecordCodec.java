@@ -1,7 +1,7 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Position;
-import io.arcstore.model.StoredDocument;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -13,8 +13,13 @@ final class RecordCodec {
     static final int NODE_METADATA_PREFIX = 0;
     static final int USAGE_PREFIX = 1;
     static final int DAMAGE_PREFIX = 2;
+    static final int DICTIONARY_PREFIX = 3;
+    static final int MIGRATION_PREFIX = 4;
 
     static final int VERSION_BYTES = Long.BYTES;
+
+    /** The dictionary id, the version and the length of a compressed value. */
+    static final int MAX_HEADER_BYTES = Integer.BYTES + 9 + 5;
 
     private RecordCodec() {}
 
@@ -46,24 +51,70 @@ final class RecordCodec {
         return Arrays.copyOfRange(key, 1, key.length);
     }
 
-    static byte[] encodeDocument(StoredDocument document) {
-        return ByteBuffer.allocate(VERSION_BYTES + document.json().length)
-                .putLong(document.version())
-                .put(document.json())
-                .array();
+    static byte[] encodeValue(EncodedDocument document) {
+        if (document.version() < 0) {
+            throw new IllegalArgumentException("version is " + document.version() + "; expected at least 0");
+        }
+        ByteBuffer value = ByteBuffer.allocate(computeValueBytes(document));
+        if (document.dictionaryId() == EncodedDocument.PLAIN) {
+            value.putLong(document.version());
+        } else {
+            value.putInt(Integer.MIN_VALUE | document.dictionaryId());
+            writeVarint(value, document.version());
+            writeVarint(value, document.jsonBytes());
+        }
+        return value.put(document.payload()).array();
     }
 
-    static StoredDocument decodeDocument(Position position, byte[] value, int valueLength) {
-        return new StoredDocument(
-                position, ByteBuffer.wrap(value).getLong(), Arrays.copyOfRange(value, VERSION_BYTES, valueLength));
+    static EncodedDocument decodeValue(Position position, byte[] value, int valueLength) {
+        ByteBuffer input = ByteBuffer.wrap(value);
+        boolean isPlain = value[0] >= 0;
+        int dictionaryId = isPlain ? EncodedDocument.PLAIN : input.getInt() & Integer.MAX_VALUE;
+        long version = isPlain ? input.getLong() : readVarint(input);
+        int jsonBytes = isPlain ? valueLength - VERSION_BYTES : (int) readVarint(input);
+        return new EncodedDocument(
+                position, version, dictionaryId, jsonBytes, Arrays.copyOfRange(value, input.position(), valueLength));
     }
 
-    /** Returns the usage of the document whose value has {@code valueLength} bytes. */
-    static StoredUsage decodeUsage(Position position, int valueLength) {
-        return StoredUsage.ofDocument(position, valueLength - VERSION_BYTES, valueLength);
+    /** @param header has the first {@link #MAX_HEADER_BYTES} of the value, or all of it */
+    static StoredUsage decodeUsage(Position position, byte[] header, int valueLength) {
+        int jsonBytes = header[0] >= 0
+                ? valueLength - VERSION_BYTES
+                : decodeValue(position, header, Math.min(valueLength, MAX_HEADER_BYTES))
+                        .jsonBytes();
+        return StoredUsage.ofDocument(position, jsonBytes, valueLength);
     }
 
-    static StoredUsage computeUsage(StoredDocument document) {
-        return decodeUsage(document.position(), VERSION_BYTES + document.json().length);
+    static StoredUsage computeUsage(EncodedDocument document) {
+        return StoredUsage.ofDocument(document.position(), document.jsonBytes(), computeValueBytes(document));
+    }
+
+    private static int computeValueBytes(EncodedDocument document) {
+        int headerBytes = document.dictionaryId() == EncodedDocument.PLAIN
+                ? VERSION_BYTES
+                : Integer.BYTES + computeVarintBytes(document.version()) + computeVarintBytes(document.jsonBytes());
+        return headerBytes + document.payload().length;
+    }
+
+    private static int computeVarintBytes(long number) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(number | 1), 7);
+    }
+
+    private static void writeVarint(ByteBuffer output, long number) {
+        for (; number >= 0x80; number >>>= 7) {
+            output.put((byte) (number | 0x80));
+        }
+        output.put((byte) number);
+    }
+
+    private static long readVarint(ByteBuffer input) {
+        long number = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = input.get();
+            number |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return number;
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -94,14 +95,19 @@ final class RocksCursor implements DocumentCursor {
 
     @Override
     public StoredDocument getDocument() {
+        return database.getDictionaries().decompressDocument(getEncodedDocument());
+    }
+
+    @Override
+    public EncodedDocument getEncodedDocument() {
         Position current = getPosition();
         int length = iterator.value(buffer);
-        return RecordCodec.decodeDocument(current, length <= buffer.length ? buffer : iterator.value(), length);
+        return RecordCodec.decodeValue(current, length <= buffer.length ? buffer : iterator.value(), length);
     }
 
     /** Returns the usage of the current document, without copying it. */
     StoredUsage getUsage() {
-        return RecordCodec.decodeUsage(getPosition(), iterator.value(buffer, 0, 0));
+        return RecordCodec.decodeUsage(getPosition(), buffer, iterator.value(buffer, 0, RecordCodec.MAX_HEADER_BYTES));
     }
 
     @Override

@@ -52,6 +52,7 @@ final class RocksDatabase implements AutoCloseable {
     private final WriteOptions writeOptions;
     private final RocksEventListener listener;
     private final RootIteratorPool rootIterators = new RootIteratorPool();
+    private final DictionaryTable dictionaries = new DictionaryTable();
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     /** Keeps an update of the copies from using an older list of files than the previous one. */
@@ -92,6 +93,7 @@ final class RocksDatabase implements AutoCloseable {
         RocksDatabase database = new RocksDatabase(directory, disk, isCreationAllowed, memoryBudgetBytes);
         try {
             database.recoverFiles(isCreationAllowed, damagedTableConsumer);
+            database.dictionaries.loadDictionaries(database);
             return database;
         } catch (IOException | RuntimeException exception) {
             database.close();
@@ -138,6 +140,10 @@ final class RocksDatabase implements AutoCloseable {
 
     Path getDirectory() {
         return directory;
+    }
+
+    DictionaryTable getDictionaries() {
+        return dictionaries;
     }
 
     RootIteratorPool getRootIterators() {
@@ -349,6 +355,7 @@ final class RocksDatabase implements AutoCloseable {
             var _ = updateCopies();
             closeHandles();
         }
+        dictionaries.close();
         options.close();
         listener.close();
     }

@@ -1,5 +1,6 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Usage;
 import io.arcstore.storage.api.DocumentImport;
 import io.arcstore.storage.api.DocumentStore;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -44,6 +46,9 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private final WorkerPool bulkReader;
     private final WorkerPool flusher;
     private final RocksImporter importer;
+    private final DictionaryTrainer trainer;
+    private final WorkerPool trainingThread;
+    private final ValueMigrator migrator;
     private final boolean hasStoredBatches;
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -72,6 +77,9 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                 dispatcher,
                 (arcId, imported, ingestion) ->
                         writer.commitImport(arcId, imported, () -> disk.retryWhileFull(ingestion::ingestDocuments)));
+        trainer = new DictionaryTrainer(database, writer, usage);
+        trainingThread = new WorkerPool("arcstore-dictionary", 1, dispatcher);
+        migrator = new ValueMigrator(database, disk, writer, usage, dispatcher);
         hasStoredBatches = database.rocks().getLatestSequenceNumber() > 0;
     }
 
@@ -122,6 +130,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             boolean hadMarks = writer.hasMarks();
             writer.writeBatch(operations);
             dispatcher.dispatchCallback(onWritten);
+            migrator.startIfDue();
             if (hadMarks && !writer.hasMarks()) {
                 salvager.releaseRetainedTables();
             }
@@ -178,6 +187,24 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     }
 
     @Override
+    public List<CompressionDictionary> listDictionaries() {
+        return database.getDictionaries().listDictionaries();
+    }
+
+    @Override
+    public void trainDictionary(Consumer<Optional<CompressionDictionary>> callback) {
+        trainingThread.submitTask(() -> {
+            Optional<CompressionDictionary> trained = trainer.trainDictionary();
+            dispatcher.dispatchCallback(() -> callback.accept(trained));
+        });
+    }
+
+    /** Returns whether the values from before the first dictionary have been compressed. */
+    boolean isMigrationComplete() {
+        return migrator.isComplete();
+    }
+
+    @Override
     public boolean hasDamage() {
         return writer.hasMarks();
     }
@@ -194,6 +221,8 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         if (!isClosed.getAndSet(true)) {
             database.cancelBackgroundWork();
             spaceMonitor.close();
+            trainingThread.close();
+            migrator.close();
             verifier.close();
             salvager.close();
             readers.close();
@@ -220,6 +249,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         handler.onFilesChanged();
         writer.start();
         spaceMonitor.startPolling();
+        migrator.startIfDue();
         salvager.addSuspects(damagedTableNames);
         salvager.releaseRetainedTables();
     }

@@ -1,8 +1,8 @@
 package io.arcstore.storage;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import io.arcstore.model.StoredDocument;
 import io.arcstore.storage.api.DocumentImport;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -105,7 +105,7 @@ final class RocksImporter implements AutoCloseable {
         }
 
         @Override
-        public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
+        public void appendEncoded(List<EncodedDocument> documents, boolean isLast, Runnable onAppended) {
             workers.submitTask(() -> {
                 try {
                     writeDocuments(documents, isLast);
@@ -139,7 +139,7 @@ final class RocksImporter implements AutoCloseable {
             workers.submitTask(this::deleteFile);
         }
 
-        private synchronized void writeDocuments(List<StoredDocument> documents, boolean isLast)
+        private synchronized void writeDocuments(List<EncodedDocument> documents, boolean isLast)
                 throws RocksDBException {
             if (isAborted) {
                 return;
@@ -153,9 +153,10 @@ final class RocksImporter implements AutoCloseable {
                 extent = new Interval(start, documents.getLast().position().getSuccessor());
             }
             StoredUsage total = usage;
-            for (StoredDocument document : documents) {
+            for (EncodedDocument received : documents) {
+                EncodedDocument document = database.getDictionaries().compressDocument(received);
                 fileWriter.put(
-                        RecordCodec.encodeKey(keyPrefix, document.position()), RecordCodec.encodeDocument(document));
+                        RecordCodec.encodeKey(keyPrefix, document.position()), RecordCodec.encodeValue(document));
                 total = total.add(RecordCodec.computeUsage(document));
             }
             usage = total;

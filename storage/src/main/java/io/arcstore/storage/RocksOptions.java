@@ -98,6 +98,10 @@ final class RocksOptions implements AutoCloseable {
         return (int) Math.min(maxCount, minCount + memoryBudgetBytes / BUDGET_BYTES_PER_THREAD);
     }
 
+    long getMemoryBudgetBytes() {
+        return memoryBudgetBytes;
+    }
+
     int getMaxReaderCount(boolean hasLargeDocuments) {
         long bytesPerReader = hasLargeDocuments ? BUDGET_BYTES_PER_THREAD : BUDGET_BYTES_PER_SMALL_READER;
         return (int) Math.min(MAX_READER_COUNT, MIN_READER_COUNT + memoryBudgetBytes / bytesPerReader);
@@ -164,6 +168,7 @@ final class RocksOptions implements AutoCloseable {
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(STALL_MEMTABLE_COUNT)
+                // For plain values. A block of compressed ones gains too little, and is stored as it is.
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setTargetFileSizeBase(fileBytes)
                 .setMaxCompactionBytes(maxCompactionBytes)

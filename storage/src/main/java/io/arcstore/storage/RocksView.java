@@ -54,7 +54,10 @@ final class RocksView implements StoreView, AutoCloseable {
         }
         try {
             byte[] value = database.rocks().get(snapshot.getReadOptions(), RecordCodec.encodeKey(keyPrefix, position));
-            return value == null ? null : RecordCodec.decodeDocument(position, value, value.length);
+            return value == null
+                    ? null
+                    : database.getDictionaries()
+                            .decompressDocument(RecordCodec.decodeValue(position, value, value.length));
         } catch (RocksDBException exception) {
             if (database.restoreAfterFailure(exception)) {
                 return findDocument(keyPrefix, position);

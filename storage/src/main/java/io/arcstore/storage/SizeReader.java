@@ -25,8 +25,6 @@ final class SizeReader implements AutoCloseable {
     /** One seek can show that a run of keys of one root is new, as appended ones are. It costs about this many lookups. */
     private static final int MIN_KEYS_PER_SEEK = 16;
 
-    private static final byte[] NO_BYTES = {};
-
     private final RocksDatabase database;
 
     /** Most replicas never serve the blocks around a replaced document, so caching them costs more than it saves. */
@@ -89,10 +87,11 @@ final class SizeReader implements AutoCloseable {
 
     private @Nullable StoredUsage readUsage(byte[] key) throws RocksDBException {
         try {
-            int length = database.rocks().get(readOptions, key, NO_BYTES);
+            byte[] header = new byte[RecordCodec.MAX_HEADER_BYTES];
+            int length = database.rocks().get(readOptions, key, header);
             return length == RocksDB.NOT_FOUND
                     ? StoredUsage.ZERO
-                    : RecordCodec.decodeUsage(new Position(RecordCodec.decodeKeySuffix(key)), length);
+                    : RecordCodec.decodeUsage(new Position(RecordCodec.decodeKeySuffix(key)), header, length);
         } catch (RocksDBException exception) {
             if (database.restoreAfterFailure(exception)) {
                 return readUsage(key);

@@ -143,7 +143,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
                 - Math.min(tables.fileBytes(), database.options().getCompactionBytes(0));
         return new StoreFootprint(
                 ParitySidecar.addSidecarBytes(tables.fileBytes()),
-                tables.getCompressionRatio(),
+                tables.getCompressionRatio(live),
                 ParitySidecar.addSidecarBytes(
                         rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables") + metadataBytes),
                 ParitySidecar.addSidecarBytes(compactionBytes),

@@ -194,6 +194,11 @@ final class StoreWriter implements AutoCloseable {
         if (isOversized) {
             replaceWriteBatch(0);
         }
+        for (StoreOperation operation : operations) {
+            if (operation instanceof StoreOperation.AddDictionary addition) {
+                database.getDictionaries().addDictionary(addition.dictionary());
+            }
+        }
         publishState(batchCount);
         publishUsage();
         reclaimer.startReclamation();

@@ -10,7 +10,7 @@ import org.rocksdb.RocksDBException;
 /**
  * The sizes of the table files of the documents.
  *
- * @param rawBytes their keys and values before compression, with obsolete versions and tombstones
+ * @param rawBytes their keys and values before the compression of blocks, with obsolete versions and tombstones
  * @param topLevelBytes level 0 and the level below it, which one compaction rewrites whole
  */
 record TableStatistics(long fileBytes, long rawBytes, long topLevelBytes) {
@@ -31,9 +31,11 @@ record TableStatistics(long fileBytes, long rawBytes, long topLevelBytes) {
                 levels.getFirst().size() + levels.get(baseLevel).size());
     }
 
-    /** Returns the raw bytes per byte of the tables and their sidecars. */
-    double getCompressionRatio() {
-        return (rawBytes + PRIOR_BYTES) / (ParitySidecar.addSidecarBytes(fileBytes) + PRIOR_BYTES);
+    /** Returns the logical bytes per byte of the tables and their sidecars, if their values are like those of {@code live}. */
+    double getCompressionRatio(StoredUsage live) {
+        double valueRatio =
+                (live.byteCount() + PRIOR_BYTES) / (Math.max(0, live.byteCount() - live.savedBytes()) + PRIOR_BYTES);
+        return valueRatio * (rawBytes + PRIOR_BYTES) / (ParitySidecar.addSidecarBytes(fileBytes) + PRIOR_BYTES);
     }
 
     /**

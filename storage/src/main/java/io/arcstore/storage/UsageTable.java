@@ -39,6 +39,7 @@ final class UsageTable {
     private final Map<Long, UsageCounter> counters = new HashMap<>();
     private final Set<Long> changedArcIds = new HashSet<>();
     private final Map<Long, UsageCounter> publishedCounters = new ConcurrentHashMap<>();
+    private long lastRewrittenArcId;
     private long lastMeasurementId;
     private long lastPublishedMeasurementId;
 
@@ -131,6 +132,19 @@ final class UsageTable {
                     arcId,
                     counter.withUsage(total, counter.isSampled() ? ++lastMeasurementId : counter.measurementId()));
         }
+    }
+
+    /** Records that a document was stored in another form. */
+    void recordRewrite(int keyPrefix, Position position, StoredUsage change) {
+        UsageCounter last = counters.get(lastRewrittenArcId);
+        if (last == null || !last.covers(keyPrefix, position)) {
+            counters.forEach((arcId, counter) -> {
+                if (counter.covers(keyPrefix, position)) {
+                    lastRewrittenArcId = arcId;
+                }
+            });
+        }
+        recordChange(lastRewrittenArcId, keyPrefix, position, change);
     }
 
     void recordImport(long arcId, StoredUsage imported) {

@@ -2,6 +2,7 @@ package io.arcstore.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -127,6 +129,17 @@ final class BenchmarkStore implements AutoCloseable {
                             .mapToDouble(file -> file.toFile().length())
                             .sum()
                     / jsonBytes;
+        }
+    }
+
+    /** Adds a dictionary if the store finds one, and waits until it has compressed the documents so far. */
+    void trainDictionary() throws InterruptedException {
+        CompletableFuture<Optional<CompressionDictionary>> trained = new CompletableFuture<>();
+        store.trainDictionary(trained::complete);
+        trained.join().ifPresent(dictionary -> addOperation(new StoreOperation.AddDictionary(dictionary)));
+        writeBatch();
+        while (trained.join().isPresent() && !store.isMigrationComplete()) {
+            Thread.sleep(50);
         }
     }
 

@@ -68,6 +68,10 @@ final class PageBenchmark {
             store.putDocument(encodeChild(shopper, "profile"));
             store.putDocument(encodeChild(shopper, "billing"));
         }
+        store.writeBatch();
+        if (!Boolean.getBoolean("plainValues")) {
+            store.trainDictionary();
+        }
         double writeCount = (double) WRITES_PER_SHOPPER * orderCounts.length;
         ProcessCounters counters = new ProcessCounters();
         for (int round = 2; round < WRITES_PER_SHOPPER; round++) {

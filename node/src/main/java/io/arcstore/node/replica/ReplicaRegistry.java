@@ -138,6 +138,14 @@ public final class ReplicaRegistry {
         return List.copyOf(replicas.values());
     }
 
+    /** Returns the logical size of the documents of all replicas. */
+    public long sumStoredBytes() {
+        return replicas.keySet()
+                .longStream()
+                .map(arcId -> context.store().getUsage(arcId).byteCount())
+                .sum();
+    }
+
     /** Returns whether a replica other than that of {@code arc} has documents in its extent. */
     public boolean isOccupiedByOther(Arc arc) {
         return isOccupiedBelowRevision(arc, Long.MAX_VALUE);

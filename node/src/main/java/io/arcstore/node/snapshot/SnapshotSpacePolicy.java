@@ -54,10 +54,7 @@ final class SnapshotSpacePolicy {
     /** @param totalGrowthBytes the growth by all snapshots in transit */
     boolean canGrow(ArcReplica receiver, long totalGrowthBytes) {
         DiskSpace space = context.log().getDiskSpace();
-        long storedBytes = replicas.getAll().stream()
-                .mapToLong(
-                        replica -> context.store().getUsage(replica.getArcId()).byteCount())
-                .sum();
+        long storedBytes = replicas.sumStoredBytes();
         return !replicas.hasDocuments(receiver)
                 ? !space.isFull() && storedBytes + totalGrowthBytes <= space.capacityBytes()
                 : !space.isCritical() && storedBytes + totalGrowthBytes <= MAX_CATCH_UP_SHARE * space.capacityBytes();

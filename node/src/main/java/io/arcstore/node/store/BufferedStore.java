@@ -1,6 +1,7 @@
 package io.arcstore.node.store;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -75,6 +76,7 @@ public final class BufferedStore {
     private long unwrittenBytes;
     private long lastProgressNanos;
     private long lastCacheId;
+    private long putBytes;
 
     private static final class Batch {
         final long number;
@@ -118,6 +120,7 @@ public final class BufferedStore {
     }
 
     public void putDocument(Keyspace keyspace, StoredDocument document) {
+        putBytes += document.getByteCount();
         change(
                 keyspace,
                 document.position(),
@@ -203,6 +206,19 @@ public final class BufferedStore {
     /** Starts a bulk load, which bypasses the cache. Its documents may be read only after a {@link #flush}. */
     public DocumentImport startImport(Arc arc) {
         return store.startImport(arc.id(), arc.extent().getKeyPrefix());
+    }
+
+    /** Returns the size of all documents passed to {@link #putDocument}. */
+    public long getPutBytes() {
+        return putBytes;
+    }
+
+    public List<CompressionDictionary> listDictionaries() {
+        return store.listDictionaries();
+    }
+
+    public void trainDictionary(Consumer<Optional<CompressionDictionary>> callback) {
+        store.trainDictionary(callback);
     }
 
     public boolean hasDamage() {

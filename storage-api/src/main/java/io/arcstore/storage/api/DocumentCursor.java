@@ -1,5 +1,6 @@
 package io.arcstore.storage.api;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,11 @@ public interface DocumentCursor extends AutoCloseable {
 
     /** Returns the document at the position that {@link #advance} returned last. */
     StoredDocument getDocument();
+
+    /** Like {@link #getDocument}, but may leave the document compressed. */
+    default EncodedDocument getEncodedDocument() {
+        return EncodedDocument.ofPlain(getDocument());
+    }
 
     /**
      * Makes the next {@link #advance} return the first position that is not before {@code boundary} or, if descending,

@@ -1,7 +1,9 @@
 package io.arcstore.storage.api;
 
+import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Usage;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,6 +51,12 @@ public interface DocumentStore extends StoreReader {
 
     /** Returns false while {@link #getUsage} is only an estimate, because the store is still measuring the arc. */
     boolean isUsageExact(long arcId);
+
+    /** Returns the dictionaries of every {@link StoreOperation.AddDictionary} that has been written, in any order. */
+    List<CompressionDictionary> listDictionaries();
+
+    /** Trains a dictionary in the background, and passes it on if it is better than the current one. It does not add it. */
+    void trainDictionary(Consumer<Optional<CompressionDictionary>> callback);
 
     /** Returns whether any position is marked as damaged, as of the batches written. */
     boolean hasDamage();

@@ -1,5 +1,6 @@
 package io.arcstore.storage.api;
 
+import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -37,6 +38,12 @@ public sealed interface StoreOperation {
      * measured in the background; until then the usage is {@code estimate} plus the later changes.
      */
     record TrackUsage(long arcId, int keyPrefix, Interval interval, Usage estimate) implements StoreOperation {}
+
+    /**
+     * Adds a dictionary for good. The store compresses documents with the one of the highest rank, also those that it holds
+     * from before the first. Format version 4 cannot read them.
+     */
+    record AddDictionary(CompressionDictionary dictionary) implements StoreOperation {}
 
     /** Stops counting the documents of an arc. */
     record UntrackUsage(long arcId) implements StoreOperation {}

@@ -2,6 +2,8 @@ package io.arcstore.verification.simulation.environment;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 
+import io.arcstore.model.CompressionDictionary;
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
@@ -18,6 +20,7 @@ import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -97,8 +100,11 @@ public final class SimulatedDocumentStore implements DocumentStore {
         List<StoreOperation.PutDocument> puts = new ArrayList<>();
         return new DocumentImport() {
             @Override
-            public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
-                documents.forEach(document -> puts.add(new StoreOperation.PutDocument(arcId, keyPrefix, document)));
+            public void appendEncoded(List<EncodedDocument> documents, boolean isLast, Runnable onAppended) {
+                for (EncodedDocument plain : documents) {
+                    StoredDocument document = new StoredDocument(plain.position(), plain.version(), plain.payload());
+                    puts.add(new StoreOperation.PutDocument(arcId, keyPrefix, document));
+                }
                 disk.loop.post(disk.drawLatency(), onAppended);
             }
 
@@ -171,6 +177,17 @@ public final class SimulatedDocumentStore implements DocumentStore {
     public boolean isUsageExact(long arcId) {
         TrackedArc tracked = trackedArcs.get(arcId);
         return tracked == null || tracked.isExact();
+    }
+
+    /** This store compresses nothing. */
+    @Override
+    public List<CompressionDictionary> listDictionaries() {
+        return List.of();
+    }
+
+    @Override
+    public void trainDictionary(Consumer<Optional<CompressionDictionary>> callback) {
+        disk.loop.post(disk.drawLatency(), () -> callback.accept(Optional.empty()));
     }
 
     @Override
