@@ -151,12 +151,12 @@ public final class Node implements NodeEndpoint {
                 options.checkpointBytes());
         audit = new LeadershipAudit(context, replicas);
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
-        dictionaries = new DictionaryService(nodeId, store, topology, outbox, scheduler::getNanos);
-        snapshotSender = new SnapshotSender(context, replicas, readLatency);
+        dictionaries = new DictionaryService(nodeId, store, topology, outbox, counters, scheduler::getNanos);
+        snapshotSender = new SnapshotSender(context, replicas, readLatency, dictionaries);
         logRetention = new LogRetention(
                 peers, replicas, snapshotSender, options.memory().retainedLogBytes());
         resultEviction = new ResultEviction(context, replicas);
-        snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
+        snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency, dictionaries);
         backlogAdmission = new BacklogAdmission(context);
         repair = new RepairService(context, replicas, snapshotReceiver, ports.savedFiles());
         confirmer = new ReadConfirmer(context);

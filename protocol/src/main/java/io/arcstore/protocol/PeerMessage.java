@@ -56,6 +56,7 @@ public sealed interface PeerMessage {
      *
      * @param minIndex 0, or the index of a committed entry of the term {@code minTerm} that the snapshot must include
      * @param maxBytes 0 ends the transfer
+     * @param dictionaryIds the dictionaries of the receiver, or null if it needs plain documents
      */
     @Tag(9623)
     record SnapshotRequest(
@@ -64,7 +65,13 @@ public sealed interface PeerMessage {
             long minIndex,
             long minTerm,
             int maxBytes,
-            @Nullable Position after) implements PeerMessage {}
+            @Nullable Position after,
+            @OptionalField(1) @Since(5) @Nullable List<Integer> dictionaryIds)
+            implements PeerMessage {
+        public SnapshotRequest withDictionaryIds(List<Integer> newIds) {
+            return new SnapshotRequest(arcId, transferId, minIndex, minTerm, maxBytes, after, newIds);
+        }
+    }
 
     /**
      * Answers the request with the same {@code after}. Only the first chunk has the encoded arc state in its header.
@@ -72,6 +79,7 @@ public sealed interface PeerMessage {
      * @param areReadsSlow whether the reads of clients on the source are slow, so that the receiver should yield
      * @param isUrgent whether the receiver must not yield, because the source could not keep the log tail for that long
      * @param arcBytes the current size of the arc on the source
+     * @param encoded replaces the documents of {@code content} if the request had dictionary ids
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Tag(62353)
@@ -84,7 +92,8 @@ public sealed interface PeerMessage {
             ScanResult content,
             boolean areReadsSlow,
             boolean isUrgent,
-            @OptionalField(1) long arcBytes)
+            @OptionalField(1) long arcBytes,
+            @OptionalField(2) @Since(5) @Nullable EncodedDocuments encoded)
             implements PeerMessage {}
 
     /** Asks for a {@link DictionaryUpdate} if the receiver has a dictionary above {@code rank}. */

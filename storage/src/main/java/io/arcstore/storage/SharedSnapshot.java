@@ -12,6 +12,9 @@ import org.rocksdb.Snapshot;
 
 /** A reference-counted RocksDB snapshot. Reads share one, because taking one locks the mutex of the database. */
 final class SharedSnapshot {
+    /** Each chunk of a bulk read has a new iterator, which would otherwise start with single blocks. */
+    private static final int BULK_READAHEAD_BYTES = 128 << 10;
+
     private final RocksDatabase database;
     private final RocksDB rocks;
     private final boolean hasMarks;
@@ -26,7 +29,10 @@ final class SharedSnapshot {
         this.hasMarks = hasMarks;
         rocks = database.rocks();
         snapshot = rocks.getSnapshot();
-        readOptions = new ReadOptions().setSnapshot(snapshot).setFillCache(isCacheFilled);
+        readOptions = new ReadOptions()
+                .setSnapshot(snapshot)
+                .setFillCache(isCacheFilled)
+                .setReadaheadSize(isCacheFilled ? 0 : BULK_READAHEAD_BYTES);
     }
 
     RocksDatabase getDatabase() {

@@ -56,5 +56,7 @@ public enum Counter {
     /** Completed comparisons of the replicas of a led arc. */
     COMPARED_ARCS,
     CHECKSUM_MISMATCHES,
+    /** Compression dictionaries that this node has trained or received. */
+    DICTIONARIES_ADDED,
     PEER_FRAMES_SENT
 }

@@ -210,7 +210,8 @@ public final class ArcReplica {
     }
 
     public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, int maxBytes, @Nullable Position after) {
-        return new PeerMessage.SnapshotRequest(arcId, transferId, minSnapshotIndex, minSnapshotTerm, maxBytes, after);
+        return new PeerMessage.SnapshotRequest(
+                arcId, transferId, minSnapshotIndex, minSnapshotTerm, maxBytes, after, null);
     }
 
     /** Returns whether the snapshot of {@code state} should replace this replica's own state. */

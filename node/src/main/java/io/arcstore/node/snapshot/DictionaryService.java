@@ -2,6 +2,8 @@ package io.arcstore.node.snapshot;
 
 import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Member;
+import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.Outbox;
 import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.store.BufferedStore;
@@ -47,6 +49,7 @@ public final class DictionaryService {
     private final BufferedStore store;
     private final TopologyCache topology;
     private final Outbox outbox;
+    private final Counters counters;
     private final LongSupplier clock;
     private final Map<Integer, CompressionDictionary> dictionariesById = new TreeMap<>();
     private long nextCheckNanos;
@@ -56,11 +59,17 @@ public final class DictionaryService {
     private boolean isTraining;
 
     public DictionaryService(
-            String nodeId, BufferedStore store, TopologyCache topology, Outbox outbox, LongSupplier clock) {
+            String nodeId,
+            BufferedStore store,
+            TopologyCache topology,
+            Outbox outbox,
+            Counters counters,
+            LongSupplier clock) {
         this.nodeId = nodeId;
         this.store = store;
         this.topology = topology;
         this.outbox = outbox;
+        this.counters = counters;
         this.clock = clock;
         nextCheckNanos = clock.getAsLong();
         lastAttemptNanos = nextCheckNanos;
@@ -83,6 +92,7 @@ public final class DictionaryService {
     /** The store writes it before any later change. */
     void addDictionary(CompressionDictionary dictionary) {
         if (dictionariesById.putIfAbsent(dictionary.id(), dictionary) == null) {
+            counters.increment(Counter.DICTIONARIES_ADDED);
             store.add(new StoreOperation.AddDictionary(dictionary), dictionary.content().length);
         }
     }

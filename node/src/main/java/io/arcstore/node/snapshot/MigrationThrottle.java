@@ -4,14 +4,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * The rate at which a node pulls snapshots. It rises in equal steps to the limit of the cluster, and halves in each window
+ * The rate at which a node pulls snapshots, in bytes as they are sent. It rises in equal steps to the limit of the cluster, and halves in each window
  * with slow reads on this node or a source. It has a floor, so that an overloaded cluster can still grow and rebuild.
  */
 final class MigrationThrottle {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** The floor and one step, as shares of the limit. */
-    private static final double MIN_SHARE = 1.0 / 32;
+    private static final double MIN_SHARE = 1.0 / 12;
 
     private static final double STEP_SHARE = 1.0 / 16;
 

@@ -1,8 +1,8 @@
 package io.arcstore.node.snapshot;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Position;
-import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -12,6 +12,7 @@ import io.arcstore.node.snapshot.SnapshotInstaller.Installation;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
+import io.arcstore.protocol.PeerMessage.SnapshotRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,13 +25,13 @@ public final class SnapshotReceiver {
     private static final int MAX_CONCURRENT_TRANSFERS = 4;
 
     /** A low rate goes to few transfers, because the source keeps the log of an arc for as long as its transfer takes. */
-    private static final long MIN_TRANSFER_BYTES_PER_SECOND = 32 << 20;
+    private static final long MIN_TRANSFER_BYTES_PER_SECOND = 16 << 20;
 
     /**
      * A chunk holds the bytes of this time, so that a lower rate also occupies the event loops for less. Since only one is
      * in flight, it covers at least two round trips.
      */
-    private static final long MIN_CHUNK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long MIN_CHUNK_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_RETRIES = 3;
@@ -39,6 +40,7 @@ public final class SnapshotReceiver {
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final ReadLatencyMonitor readLatency;
+    private final DictionaryService dictionaries;
     private final MigrationThrottle throttle;
     private final SnapshotInstaller installer;
     private final SnapshotSpacePolicy spacePolicy;
@@ -73,7 +75,12 @@ public final class SnapshotReceiver {
         }
     }
 
-    public SnapshotReceiver(NodeContext context, ReplicaRegistry replicas, ReadLatencyMonitor readLatency) {
+    public SnapshotReceiver(
+            NodeContext context,
+            ReplicaRegistry replicas,
+            ReadLatencyMonitor readLatency,
+            DictionaryService dictionaries) {
+        this.dictionaries = dictionaries;
         this.context = context;
         this.replicas = replicas;
         this.readLatency = readLatency;
@@ -196,14 +203,21 @@ public final class SnapshotReceiver {
                 (long) (throttle.getBytesPerSecond() * chunkSeconds),
                 1,
                 context.options().snapshotChunkBytes());
+        SnapshotRequest request = transfer.replica.createSnapshotRequest(transfer.id, maxBytes, transfer.after);
         context.outbox()
-                .send(transfer.sourceId, transfer.replica.createSnapshotRequest(transfer.id, maxBytes, transfer.after));
+                .send(
+                        transfer.sourceId,
+                        dictionaries.isEnabled() ? request.withDictionaryIds(dictionaries.listIds()) : request);
     }
 
     private void storeChunk(Transfer transfer, Installation installation, SnapshotChunk chunk) {
-        List<StoredDocument> documents = chunk.content().documents();
-        long byteCount =
-                documents.stream().mapToLong(StoredDocument::getByteCount).sum();
+        if (chunk.encoded() != null) {
+            // The installer flushes them before it commits the documents.
+            chunk.encoded().dictionaries().forEach(dictionaries::addDictionary);
+        }
+        ChunkContent content = ChunkContent.of(chunk);
+        List<EncodedDocument> documents = content.documents();
+        long byteCount = content.sumLogicalBytes();
         transfer.replica.addReceivedUsage(new Usage(documents.size(), byteCount));
         context.counters().add(Counter.MIGRATED_BYTES_IN, byteCount);
         if (transfer.replica.getIntegrity() != Integrity.INTACT) {
@@ -211,10 +225,10 @@ public final class SnapshotReceiver {
         }
         transfer.isUrgent = chunk.isUrgent();
         throttle.recordChunk(
-                byteCount,
+                content.sumSentBytes(),
                 (readLatency.areReadsSlow() || chunk.areReadsSlow())
                         && transfers.values().stream().noneMatch(open -> open.isUrgent));
-        installation.documents().append(documents, !chunk.content().hasMore(), () -> {
+        installation.documents().appendEncoded(documents, !chunk.content().hasMore(), () -> {
             if (installation.documents().isOutOfSpace()) {
                 declineTransfer(transfer);
             } else if (chunk.content().hasMore()) {

@@ -1,8 +1,9 @@
 package io.arcstore.node.snapshot;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import io.arcstore.model.StoredDocument;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
@@ -10,10 +11,9 @@ import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
-import io.arcstore.node.store.ScanExecutor;
+import io.arcstore.protocol.EncodedDocuments;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
-import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.storage.api.DamagedDataException;
@@ -34,6 +34,7 @@ public final class SnapshotSender {
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final ReadLatencyMonitor readLatency;
+    private final DictionaryService dictionaries;
     /** The latest transfer of each arc to each peer. A finished one stays a while, for {@link #getLowestSnapshotIndex}. */
     private final Map<Destination, Transfer> transfers = new LinkedHashMap<>();
 
@@ -66,7 +67,12 @@ public final class SnapshotSender {
         }
     }
 
-    public SnapshotSender(NodeContext context, ReplicaRegistry replicas, ReadLatencyMonitor readLatency) {
+    public SnapshotSender(
+            NodeContext context,
+            ReplicaRegistry replicas,
+            ReadLatencyMonitor readLatency,
+            DictionaryService dictionaries) {
+        this.dictionaries = dictionaries;
         this.readLatency = readLatency;
         this.context = context;
         this.replicas = replicas;
@@ -153,44 +159,52 @@ public final class SnapshotSender {
 
     private void sendChunk(String peerId, SnapshotRequest request, Transfer transfer, StoreSnapshot snapshot) {
         Extent extent = transfer.state.arc().extent();
-        Scan whole = Scan.ofInterval(extent.interval());
         Position after = request.after();
-        List<Scan> scans = List.of(after == null ? whole : whole.continueAfter(after));
+        Interval remaining = after == null
+                ? extent.interval()
+                : new Interval(after.getSuccessor(), extent.interval().end());
         byte[] header = after == null ? transfer.header : new byte[0];
         int chunkBytes = Math.clamp(request.maxBytes(), 1, context.options().snapshotChunkBytes());
+        List<Integer> receiverIds = dictionaries.isEnabled() ? request.dictionaryIds() : null;
         snapshot.read(
-                DamagedDataException.catchIn(
-                        view -> ScanExecutor.runScans(view, extent.getKeyPrefix(), scans, chunkBytes)
-                                .getFirst()),
+                DamagedDataException.catchIn(view -> ChunkContent.readChunk(
+                        view, extent.getKeyPrefix(), remaining, chunkBytes, receiverIds != null)),
                 scanned -> {
                     if (scanned.isEmpty()) {
                         transfer.close();
                         return;
                     }
-                    ScanResult content = scanned.get();
-                    long byteCount = content.documents().stream()
-                            .mapToLong(StoredDocument::getByteCount)
-                            .sum();
+                    ChunkContent content = scanned.get();
+                    long byteCount = content.sumLogicalBytes();
                     context.counters().add(Counter.MIGRATED_BYTES_OUT, byteCount);
                     transfer.sentBytes += byteCount;
-                    context.outbox()
-                            .sendLarge(
-                                    peerId,
-                                    new SnapshotChunk(
-                                            request.arcId(),
-                                            transfer.id,
-                                            transfer.state.appliedIndex(),
-                                            after,
-                                            header,
-                                            content,
-                                            readLatency.areReadsSlow(),
-                                            isUrgent(transfer),
-                                            context.store()
-                                                    .getUsage(request.arcId())
-                                                    .byteCount()));
+                    SnapshotChunk chunk = new SnapshotChunk(
+                            request.arcId(),
+                            transfer.id,
+                            transfer.state.appliedIndex(),
+                            after,
+                            header,
+                            new ScanResult(
+                                    receiverIds == null ? content.toStoredDocuments() : List.of(), content.hasMore()),
+                            readLatency.areReadsSlow(),
+                            isUrgent(transfer),
+                            context.store().getUsage(request.arcId()).byteCount(),
+                            receiverIds == null ? null : addDictionaries(content, receiverIds));
+                    context.outbox().sendLarge(peerId, chunk);
                     if (!content.hasMore()) {
                         transfer.close();
                     }
                 });
+    }
+
+    private EncodedDocuments addDictionaries(ChunkContent content, List<Integer> receiverIds) {
+        return new EncodedDocuments(
+                content.documents(),
+                content.documents().stream()
+                        .mapToInt(EncodedDocument::dictionaryId)
+                        .filter(id -> id != EncodedDocument.PLAIN && !receiverIds.contains(id))
+                        .distinct()
+                        .mapToObj(dictionaries::getDictionary)
+                        .toList());
     }
 }

@@ -21,7 +21,7 @@ class MigrationThrottleTest {
         assertThat(measureRate(false)).isCloseTo(limit, withinPercentage(2));
 
         measureRate(true);
-        assertThat(measureRate(true)).isCloseTo(limit / 32, withinPercentage(2));
+        assertThat(measureRate(true)).isCloseTo(limit / 12, withinPercentage(2));
     }
 
     @Test
