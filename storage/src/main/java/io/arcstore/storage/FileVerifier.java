@@ -50,12 +50,13 @@ final class FileVerifier implements AutoCloseable {
         if (!isBackfillQueued.getAndSet(true)) {
             backfiller.submitTask(() -> {
                 isBackfillQueued.set(false);
+                ReadPacer pacer = new ReadPacer(BACKFILL_BYTES_PER_SECOND, dispatcher);
                 for (TableFile table : database.listLiveFiles().tables()) {
                     if (!copies.getSidecar(table.path()).exists()) {
                         if (TableReader.isIntact(table) && !copies.writeSidecar(table.path())) {
                             return;
                         }
-                        dispatcher.pauseUnlessStopped(computeReadNanos(table, BACKFILL_BYTES_PER_SECOND));
+                        pacer.recordRead(table.byteCount());
                     }
                 }
             });
@@ -72,9 +73,9 @@ final class FileVerifier implements AutoCloseable {
     private int verifyAtRate(long bytesPerSecond) throws IOException, RocksDBException, InterruptedException {
         int damagedCount = database.updateCopies() ? 1 : 0;
         Set<Path> damagedTables = new HashSet<>();
-        long deadlineNanos = System.nanoTime();
+        ReadPacer pacer = new ReadPacer(bytesPerSecond, dispatcher);
         for (TableFile table : database.listLiveFiles().tables()) {
-            if (TableReader.isIntact(table)
+            if (isIntact(table, pacer)
                     || (database.getRestorer().restoreTable(table.path()) && TableReader.isIntact(table))) {
                 damagedCount += copies.deleteCopyIfDamaged(table.path()) ? 1 : 0;
                 damagedCount += rebuildSidecarIfDamaged(table.path()) ? 1 : 0;
@@ -84,8 +85,6 @@ final class FileVerifier implements AutoCloseable {
                 damagedTables.add(table.path());
                 salvager.addSuspects(List.of(table.getName()));
             }
-            deadlineNanos += computeReadNanos(table, bytesPerSecond);
-            dispatcher.pauseUnlessStopped(deadlineNanos - System.nanoTime());
         }
         damagedTables.addAll(database.getRestorer().takeRestoredTables());
         return damagedCount + damagedTables.size() + (database.updateCopies() ? 1 : 0);
@@ -107,7 +106,13 @@ final class FileVerifier implements AutoCloseable {
         return true;
     }
 
-    private static long computeReadNanos(TableFile table, long bytesPerSecond) {
-        return (long) (1e9 * (double) table.byteCount() / (double) bytesPerSecond);
+    /** RocksDB verifies a file in one burst, so it decides only where the checksums of the sidecar do not confirm the table. */
+    private boolean isIntact(TableFile table, ReadPacer pacer)
+            throws IOException, RocksDBException, InterruptedException {
+        if (copies.getSidecar(table.path()).matchesTable(table.byteCount(), pacer)) {
+            return true;
+        }
+        pacer.recordRead(table.path().toFile().length());
+        return TableReader.isIntact(table);
     }
 }

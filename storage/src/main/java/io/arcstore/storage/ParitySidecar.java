@@ -6,6 +6,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,6 +41,21 @@ record ParitySidecar(Path table, Path path) {
         try (PageFile tableFile = new PageFile(table);
                 PageFile sidecar = new PageFile(path)) {
             return listStripes(Files.size(table)).stream().allMatch(stripe -> stripe.isIntact(tableFile, sidecar));
+        }
+    }
+
+    /** Returns whether the table still has the {@code tableBytes} from which the sidecar was computed. */
+    boolean matchesTable(long tableBytes, ReadPacer pacer) throws IOException, InterruptedException {
+        try (PageFile tableFile = new PageFile(table);
+                PageFile sidecar = new PageFile(path)) {
+            for (ParityStripe stripe : listStripes(tableBytes)) {
+                if (!stripe.matchesTable(tableFile, sidecar, pacer)) {
+                    return false;
+                }
+            }
+            return Files.size(table) == tableBytes;
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 

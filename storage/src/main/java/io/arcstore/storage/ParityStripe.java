@@ -91,6 +91,19 @@ record ParityStripe(long tableNumber, long tableBytes, int stripeIndex) {
         return restoredCount;
     }
 
+    /** Returns whether each data page has its recorded checksum. {@code pacer} gets the size of each. */
+    boolean matchesTable(PageFile table, PageFile sidecar, ReadPacer pacer) throws InterruptedException {
+        List<byte[]> checksumPages = readChecksumPages(sidecar);
+        for (int index = 0; index < getDataPageCount(); index++) {
+            if (checksumPages.isEmpty()
+                    || !hasChecksum(table.readPage(getTablePageIndex(index)), checksumPages.getFirst(), index)) {
+                return false;
+            }
+            pacer.recordRead(PAGE_BYTES);
+        }
+        return true;
+    }
+
     /** Returns whether every page of this part of the sidecar is intact, and describes the last data page of the stripe. */
     boolean isIntact(PageFile table, PageFile sidecar) {
         List<byte[]> checksumPages = readChecksumPages(sidecar);
