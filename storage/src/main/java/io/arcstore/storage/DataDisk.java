@@ -1,11 +1,13 @@
 package io.arcstore.storage;
 
 import io.arcstore.protocol.DiskSpace;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +34,12 @@ final class DataDisk implements AutoCloseable {
     /** Only a start gets this part of the ballast. */
     private static final long START_BALLAST_BYTES = 6 << 20;
 
+    private static final long MIN_AVAILABLE_BYTES = 4L << 30;
+
     private final Path directory;
     private final FileStore fileStore;
     private final long totalBytes;
+    private final long availableBytes;
     private final BallastFile ballast;
     private volatile DiskSpace space;
     private volatile boolean isDebtUrgent;
@@ -58,6 +63,8 @@ final class DataDisk implements AutoCloseable {
         this.directory = directory;
         fileStore = Files.getFileStore(directory);
         totalBytes = fileStore.getTotalSpace();
+        availableBytes =
+                computeAvailableBytes(totalBytes, fileStore.getUsableSpace(), sumFileBytes(directory.toFile()));
         ballast = new BallastFile(directory.resolve(BallastFile.NAME));
         space = measureBudget(StoreFootprint.EMPTY).toDiskSpace(false);
     }
@@ -84,9 +91,22 @@ final class DataDisk implements AutoCloseable {
                 || isOutOfSpace(failure.getCause());
     }
 
-    /** Returns the size of the file system when it was opened. */
-    long getTotalBytes() {
-        return totalBytes;
+    /** Returns the space that the node had at its start, by which the stores size their files and their backlogs. */
+    long getAvailableBytes() {
+        return availableBytes;
+    }
+
+    /** Other programs may hold most of a file system. The floor keeps a start on a full one from shrinking the stores too far. */
+    static long computeAvailableBytes(long totalBytes, long freeBytes, long ownBytes) {
+        return Math.clamp(freeBytes + ownBytes, Math.min(totalBytes, MIN_AVAILABLE_BYTES), totalBytes);
+    }
+
+    /** What this process may not read counts as empty. */
+    private static long sumFileBytes(File file) {
+        File[] children = Files.isSymbolicLink(file.toPath()) ? null : file.listFiles();
+        return children == null
+                ? file.length()
+                : Arrays.stream(children).mapToLong(DataDisk::sumFileBytes).sum();
     }
 
     /** Returns the last measurement, without blocking. */

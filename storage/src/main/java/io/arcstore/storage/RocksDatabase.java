@@ -73,7 +73,7 @@ final class RocksDatabase implements AutoCloseable {
         copies = new FileCopies(directory);
         restorer = new TableRestorer(directory, copies);
         listener = new RocksEventListener(copies, restorer);
-        options = new RocksOptions(memoryBudgetBytes, disk.getTotalBytes());
+        options = new RocksOptions(memoryBudgetBytes, disk.getAvailableBytes());
         databaseOptions = options.createDatabaseOptions(isCreationAllowed).setListeners(List.of(listener));
         families = List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.createDocumentOptions()),

@@ -94,7 +94,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         return new SegmentLogStore(
                 directory,
                 disk,
-                Math.clamp(disk.getTotalBytes() / 256, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
+                Math.clamp(disk.getAvailableBytes() / 256, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
                 SegmentFiles::openChannel,
                 new CallbackDispatcher(eventLoop, onFatalError));
     }
@@ -194,7 +194,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
 
     @Override
     public long getMaxCheckpointBytes() {
-        return Math.max(MIN_SEGMENT_BYTES, disk.getTotalBytes() / 128);
+        return Math.max(MIN_SEGMENT_BYTES, disk.getAvailableBytes() / 128);
     }
 
     @Override

@@ -134,7 +134,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
         StoredUsage live = usage.sumPublished();
         hasLargeDocuments = live.largeCount() > 0;
         long garbageBytes = tables.estimateGarbageBytes(live, usage.computeMaxError());
-        isBacklogLarge = tables.topLevelBytes() > disk.getTotalBytes() / 16
+        isBacklogLarge = tables.topLevelBytes() > disk.getAvailableBytes() / 16
                 || (reclaimer.isBusy() && garbageBytes > Math.max(MIN_BACKLOG_GARBAGE_BYTES, tables.fileBytes() / 2));
         reclaimer.reportGarbage(Horizon.measureHorizon(rocks), tables.fileBytes(), garbageBytes);
         long metadataBytes = rocks.getLongProperty(metadata, "rocksdb.live-sst-files-size");

@@ -42,6 +42,14 @@ class DataDiskTest {
         assertThat(attemptCount).hasValue(2);
     }
 
+    @Test
+    void spaceOfOtherProgramsIsNotAvailable() {
+        assertThat(DataDisk.computeAvailableBytes(252L << 30, 20L << 30, 12L << 30))
+                .isEqualTo(32L << 30);
+        assertThat(DataDisk.computeAvailableBytes(252L << 30, 0, 1 << 20)).isEqualTo(4L << 30);
+        assertThat(DataDisk.computeAvailableBytes(1L << 30, 0, 1 << 20)).isEqualTo(1L << 30);
+    }
+
     private void failFirstAttempts(int failureCount, IOException failure) throws IOException {
         if (attemptCount.incrementAndGet() <= failureCount) {
             throw failure;
