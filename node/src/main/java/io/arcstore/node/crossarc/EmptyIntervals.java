@@ -11,6 +11,7 @@ import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.Scheduler;
+import io.arcstore.routing.PartitionInterval;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -33,15 +34,6 @@ final class EmptyIntervals {
     private final Scheduler scheduler;
     private final PartitionRouter router;
     private final SequencedMap<PartitionInterval, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
-
-    /** The part of a scan that lies in one partition. */
-    record PartitionInterval(Extent extent, Interval interval) {
-        static PartitionInterval of(Arc partition, Scan scan) {
-            return new PartitionInterval(
-                    partition.extent(),
-                    scan.interval().intersect(partition.extent().interval()));
-        }
-    }
 
     private final class Entry {
         long delayNanos = MIN_SEAL_DELAY_NANOS;

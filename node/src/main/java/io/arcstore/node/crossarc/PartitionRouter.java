@@ -83,7 +83,7 @@ final class PartitionRouter {
         }
     }
 
-    private void callPartition(Position root, PartitionRequest request, Consumer<ArcReply> callback) {
+    void callPartition(Position root, PartitionRequest request, Consumer<ArcReply> callback) {
         Extent extent = request.extent();
         Stripe stripe = extent.stripe();
         router.callStripe(

@@ -1,5 +1,6 @@
 package io.arcstore.node.crossarc;
 
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -11,6 +12,7 @@ import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.routing.CommitPausePolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +30,7 @@ final class ReadCoordinator {
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
-    private final ReadAttempt.Services services;
+    private final NodePartitionAccess.Services services;
     private final ReadMemory roundMemory;
     private final ReadMemory scanMemory;
     private final CommitPausePolicy commitPausePolicy = new CommitPausePolicy();
@@ -47,7 +49,7 @@ final class ReadCoordinator {
         this.context = context;
         this.replicas = replicas;
         this.services =
-                new ReadAttempt.Services(context, router, confirmer, new EmptyIntervals(context.scheduler(), router));
+                new NodePartitionAccess.Services(context.scheduler(), router, confirmer, new EmptyIntervals(context.scheduler(), router));
         this.roundMemory = new ReadMemory(context.scheduler(), context.options().memory());
         this.scanMemory = scanMemory;
     }
@@ -72,7 +74,7 @@ final class ReadCoordinator {
         List<Reader> waiting = new ArrayList<>();
         waitingReaders.put(query, waiting);
         ReplyChannel channel = readers.size() == 1 ? readers.getFirst().channel() : ReplyChannel.UNBUFFERED;
-        new ReadRound(services, roundMemory, commitPausePolicy, query, channel, (response, releaseAction) -> {
+        new ReadRound(context, services, roundMemory, commitPausePolicy, query, channel, (response, releaseAction) -> {
                     waitingReaders.remove(query);
                     if (!waiting.isEmpty()) {
                         startRound(query, waiting);
@@ -98,7 +100,7 @@ final class ReadCoordinator {
         void sendResponses(List<Reader> readers) {
             remainingCount = readers.size();
             long byteCount =
-                    response instanceof Response.ReadResult result ? ScanExecutor.sumReplyBytes(result.results()) : 0;
+                    response instanceof Response.ReadResult result ? ScanLimit.sumReplyBytes(result.results()) : 0;
             for (Reader reader : readers) {
                 if (byteCount <= scanMemory.getSmallBytes()) {
                     sendResponse(reader, response);

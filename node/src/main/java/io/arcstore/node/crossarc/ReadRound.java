@@ -10,6 +10,11 @@ import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.node.core.Counter;
+import io.arcstore.protocol.ScanResult;
+import io.arcstore.routing.CommitPausePolicy;
+import io.arcstore.routing.ReadAttempt;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -22,7 +27,7 @@ final class ReadRound implements ReadMemory.Requester {
     private static final int MAX_ATTEMPTS = 8;
     private static final long LAYOUT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private final ReadAttempt.Services services;
+    private final NodePartitionAccess.Services services;
     private final NodeContext context;
     private final ReadMemory memory;
     private final CommitPausePolicy commitPausePolicy;
@@ -42,14 +47,15 @@ final class ReadRound implements ReadMemory.Requester {
 
     /** {@code callback} gets the response, and the action that releases its memory. */
     ReadRound(
-            ReadAttempt.Services services,
+            NodeContext context,
+            NodePartitionAccess.Services services,
             ReadMemory memory,
             CommitPausePolicy commitPausePolicy,
             Query query,
             ReplyChannel channel,
             BiConsumer<Response, Runnable> callback) {
         this.services = services;
-        this.context = services.context();
+        this.context = context;
         this.memory = memory;
         this.commitPausePolicy = commitPausePolicy;
         this.query = query;
@@ -94,38 +100,65 @@ final class ReadRound implements ReadMemory.Requester {
             context.scheduler().schedule(LAYOUT_RETRY_NANOS, this::startAttempt);
             return;
         }
-        long startNanos = context.getNanos();
-        boolean isSequential = reservedBytes == ReadAttempt.SEQUENTIAL_BYTES;
         // A long scan would pause commits for long, so it first tries without a commit pause.
         boolean expectsSinglePartition = attemptIndex == 0 && ArcScanner.isOneLongScan(query.scans());
-        new ReadAttempt(
-                        services,
-                        query.coordinatorArc(),
-                        query.root(),
-                        commitPausePolicy.getPauseNanos(attemptIndex, isSequential),
-                        reservedBytes,
-                        response -> {
-                            if (!isSequential) {
-                                commitPausePolicy.recordAttempt(context.getNanos() - startNanos);
-                            }
-                            onResponse(response);
-                        })
+        AttemptListener listener = new AttemptListener();
+        new ReadAttempt(listener.access, reservedBytes, listener)
                 .start(query.scans(), partitions, expectsSinglePartition);
     }
 
-    private void onResponse(Response response) {
-        if (!(response instanceof Response.ErrorResponse errorResponse)) {
-            callback.accept(response, releaseAction);
-        } else if (errorResponse.code() == ErrorCode.STALE_EPOCH) {
-            attemptIndex++;
-            context.scheduler().defer(this::startAttempt);
-        } else if (errorResponse.code() == ErrorCode.TOO_LARGE && reservedBytes < ReadAttempt.SEQUENTIAL_BYTES) {
-            reserveAndAttempt(
-                    reservedBytes < memory.getMediumBytes() ? memory.getMediumBytes() : ReadAttempt.SEQUENTIAL_BYTES);
-        } else {
-            // The hints of a partition would mislead the client about the coordinator arc.
-            refuseRead(errorResponse.code(), errorResponse.message());
+    private final class AttemptListener implements ReadAttempt.Listener {
+        private final long startNanos = context.getNanos();
+        private final boolean isSequential = reservedBytes == ReadAttempt.SEQUENTIAL_BYTES;
+        private final NodePartitionAccess access = new NodePartitionAccess(
+                services,
+                query.coordinatorArc(),
+                query.root(),
+                context.random().nextLong(),
+                commitPausePolicy.getPauseNanos(attemptIndex, isSequential));
+
+        @Override
+        public void onSnapshot(List<ScanResult> results, List<String> nodes) {
+            recordDuration();
+            context.counters().add(Counter.SEALED_SCANS_SKIPPED, access.getSkippedScanCount());
+            List<String> allNodes = Stream.concat(Stream.of(context.nodeId()), nodes.stream())
+                    .distinct()
+                    .toList();
+            callback.accept(
+                    new Response.ReadResult(context.topology().get().getEpoch(), 0, allNodes, results), releaseAction);
         }
+
+        @Override
+        public void onConflict() {
+            context.counters().increment(Counter.CROSS_ARC_READ_CONFLICTS);
+            recordDuration();
+            repeatAttempt();
+        }
+
+        @Override
+        public void onRefusal(Response.ErrorResponse errorResponse) {
+            recordDuration();
+            if (errorResponse.code() == ErrorCode.STALE_EPOCH) {
+                repeatAttempt();
+            } else if (errorResponse.code() == ErrorCode.TOO_LARGE && !isSequential) {
+                reserveAndAttempt(
+                        reservedBytes < memory.getMediumBytes() ? memory.getMediumBytes() : ReadAttempt.SEQUENTIAL_BYTES);
+            } else {
+                // The hints of a partition would mislead the client about the coordinator arc.
+                refuseRead(errorResponse.code(), errorResponse.message());
+            }
+        }
+
+        private void recordDuration() {
+            if (!isSequential) {
+                commitPausePolicy.recordAttempt(context.getNanos() - startNanos);
+            }
+        }
+    }
+
+    private void repeatAttempt() {
+        attemptIndex++;
+        context.scheduler().defer(this::startAttempt);
     }
 
     private void refuseRead(ErrorCode code, String message) {

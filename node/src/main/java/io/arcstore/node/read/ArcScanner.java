@@ -69,7 +69,7 @@ public final class ArcScanner {
             createScan(scans, limit, caller, onResults, createRootRead(machine, root, scans))
                     .start(memory.getSmallBytes());
         } else if (limit.maxBytes() < ScanLimit.FULL_REPLY.maxBytes()
-                && ScanExecutor.sumReplyBytes(cached) > limit.maxBytes()) {
+                && ScanLimit.sumReplyBytes(cached) > limit.maxBytes()) {
             caller.onTooLarge();
         } else {
             context.counters().increment(Counter.CACHE_HITS);

@@ -1,5 +1,6 @@
 package io.arcstore.node.store;
 
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
@@ -85,7 +86,7 @@ final class CachedRoot {
         }
         // Overlapping scans repeat documents, and only a read of the store reserves memory for its reply.
         boolean isLarge = (long) scans.size() * packedBytes.length > MAX_REPLY_BYTES
-                && ScanExecutor.sumReplyBytes(results) > MAX_REPLY_BYTES;
+                && ScanLimit.sumReplyBytes(results) > MAX_REPLY_BYTES;
         return isLarge ? null : results;
     }
 

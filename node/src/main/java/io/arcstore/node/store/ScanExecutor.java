@@ -58,19 +58,6 @@ public final class ScanExecutor {
         return byteCount > limit.maxBytes() ? new ScanOutcome.TooLarge(byteCount) : new ScanOutcome.Results(results);
     }
 
-    /** Returns how much of a {@link ScanLimit} {@code results} take. */
-    public static long sumReplyBytes(List<ScanResult> results) {
-        long byteCount = 0;
-        for (ScanResult result : results) {
-            byteCount += result.documents() instanceof EncodedList<StoredDocument> encoded
-                    ? encoded.getEncodedBytes() + (long) encoded.size() * ScanLimit.DOCUMENT_OVERHEAD_BYTES
-                    : result.documents().stream()
-                            .mapToLong(ScanLimit::getReplyBytes)
-                            .sum();
-        }
-        return byteCount;
-    }
-
     List<ScanResult> run(List<Scan> scans) {
         if (scans.size() > 1) {
             prefetchScans(scans);

@@ -1,5 +1,6 @@
 package io.arcstore.server.net;
 
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.port.ReplyChannel;
@@ -187,7 +188,7 @@ final class ClientSession implements Session, ReplyChannel {
 
     private static long getResultBytes(Response response) {
         return switch (response) {
-            case Response.ReadResult result -> ScanExecutor.sumReplyBytes(result.results());
+            case Response.ReadResult result -> ScanLimit.sumReplyBytes(result.results());
             case Response.TentativeResult tentative -> getResultBytes(tentative.result());
             default -> 0;
         };

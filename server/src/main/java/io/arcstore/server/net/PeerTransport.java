@@ -1,5 +1,6 @@
 package io.arcstore.server.net;
 
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.client.Addresses;
 import io.arcstore.model.Member;
 import io.arcstore.node.NodeEndpoint;
@@ -257,7 +258,7 @@ final class PeerTransport implements Transport {
         return message instanceof PeerMessage.SnapshotChunk
                 || (message instanceof PeerMessage.CallReply reply
                         && reply.response() instanceof Response.PartitionResult result
-                        && ScanExecutor.sumReplyBytes(result.results()) >= MIN_BULK_RESULT_BYTES);
+                        && ScanLimit.sumReplyBytes(result.results()) >= MIN_BULK_RESULT_BYTES);
     }
 
     private static boolean hasBulkMessage(PeerFrame frame) {

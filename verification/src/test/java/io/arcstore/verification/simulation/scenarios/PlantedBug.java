@@ -111,7 +111,7 @@ enum PlantedBug implements Runnable {
             case REEVALUATE_DECIDED_WRITE ->
                 List.of(redirectCalls("node.state.TransactionRules", "evaluateDecidedWrites", "evaluateWrites"));
             case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
-            case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("node.crossarc.ReadAttempt", "lastVersion", 0L));
+            case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("routing.ReadAttempt", "lastVersion", 0L));
             case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
             case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotHeader", "loadSeals", 0));
             case SKIP_SINGLE_PARTITION_PROBE ->

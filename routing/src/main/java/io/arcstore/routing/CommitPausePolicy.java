@@ -1,9 +1,9 @@
-package io.arcstore.node.crossarc;
+package io.arcstore.routing;
 
 import java.util.concurrent.TimeUnit;
 
 /** How long the attempts of cross-arc reads ask the partitions to pause their commits. An attempt that validates ends its commit pause. */
-final class CommitPausePolicy {
+public final class CommitPausePolicy {
     private static final long MIN_FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long MAX_FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(128);
 
@@ -15,14 +15,14 @@ final class CommitPausePolicy {
     private long meanAttemptNanos;
 
     /** A sequential attempt transfers megabytes, so the mean of the others does not predict it. */
-    long getPauseNanos(int attemptIndex, boolean isSequential) {
+    public long getPauseNanos(int attemptIndex, boolean isSequential) {
         long firstPauseNanos = isSequential
                 ? MAX_FIRST_PAUSE_NANOS
-                : Math.clamp(PAUSE_TO_ATTEMPT_RATIO * meanAttemptNanos, MIN_FIRST_PAUSE_NANOS, MAX_FIRST_PAUSE_NANOS);
+                : Math.max(MIN_FIRST_PAUSE_NANOS, Math.min(PAUSE_TO_ATTEMPT_RATIO * meanAttemptNanos, MAX_FIRST_PAUSE_NANOS));
         return firstPauseNanos << attemptIndex;
     }
 
-    void recordAttempt(long elapsedNanos) {
+    public void recordAttempt(long elapsedNanos) {
         meanAttemptNanos += (Math.min(elapsedNanos, MAX_FIRST_PAUSE_NANOS) - meanAttemptNanos) / MEAN_WINDOW_ATTEMPTS;
     }
 }

@@ -1,4 +1,4 @@
-package io.arcstore.node.crossarc;
+package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Interval;
@@ -57,16 +57,16 @@ final class ScanMerger {
         if (unreadPartitions.isEmpty()) {
             return next;
         }
-        Position entryPoint = getEntryPoint(unreadPartitions.getFirst());
-        if (endsBefore(unreadPartitions.getFirst()) || countBefore(entryPoint) > scan.limit()) {
+        Position entryPoint = getEntryPoint(unreadPartitions.get(0));
+        if (endsBefore(unreadPartitions.get(0)) || countBefore(entryPoint) > scan.limit()) {
             return next;
         }
         int minCount = Math.max(1, stepCount);
         int count = 0;
         while (!unreadPartitions.isEmpty()
                 && (count < minCount
-                        || getEntryPoint(unreadPartitions.getFirst()).equals(entryPoint))) {
-            Arc partition = unreadPartitions.removeFirst();
+                        || getEntryPoint(unreadPartitions.get(0)).equals(entryPoint))) {
+            Arc partition = unreadPartitions.remove(0);
             next.add(partition);
             if (!isExpectedEmpty.test(partition)) {
                 Stripe stripe = partition.extent().stripe();
@@ -104,14 +104,14 @@ final class ScanMerger {
             remainders.put(
                     partition.id(),
                     scan.withInterval(part.interval())
-                            .continueAfter(result.documents().getLast().position()));
+                            .continueAfter(getLastPosition(result)));
             unreadPartitions.add(partition);
             unreadPartitions.sort(Comparator.comparing(this::getEntryPoint, order));
         } else if (result.hasMore()) {
             Position end = result.documents().isEmpty()
                     ? getEntryPoint(partition)
                     : getStartPoint(
-                            scan.continueAfter(result.documents().getLast().position()));
+                            scan.continueAfter(getLastPosition(result)));
             truncateAt(end);
         }
     }
@@ -171,6 +171,10 @@ final class ScanMerger {
 
     private Position getEntryPoint(Arc partition) {
         return getStartPoint(clipScan(partition));
+    }
+
+    private static Position getLastPosition(ScanResult result) {
+        return result.documents().get(result.documents().size() - 1).position();
     }
 
     private static Position getStartPoint(Scan part) {

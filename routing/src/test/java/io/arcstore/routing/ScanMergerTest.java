@@ -1,4 +1,4 @@
-package io.arcstore.node.crossarc;
+package io.arcstore.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,120 @@
+package io.arcstore.node.crossarc;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Position;
+import io.arcstore.node.read.ReadConfirmer;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
+import io.arcstore.protocol.Scheduler;
+import io.arcstore.routing.PartitionAccess;
+import io.arcstore.routing.PartitionInterval;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The requests of one attempt that a node coordinates. Its replica of the coordinator arc lets it skip sealed intervals. */
+final class NodePartitionAccess implements PartitionAccess {
+    private final Services services;
+    private final ArcReplica coordinatorArc;
+    private final Position root;
+    private final long commitPauseId;
+    private final long commitPauseNanos;
+    private final Map<PartitionInterval, Long> sealIndexes = new LinkedHashMap<>();
+
+    /** The objects that all attempts of a node share. */
+    record Services(
+            Scheduler scheduler, PartitionRouter router, ReadConfirmer confirmer, EmptyIntervals emptyIntervals) {}
+
+    NodePartitionAccess(
+            Services services, ArcReplica coordinatorArc, Position root, long commitPauseId, long commitPauseNanos) {
+        this.services = services;
+        this.coordinatorArc = coordinatorArc;
+        this.root = root;
+        this.commitPauseId = commitPauseId;
+        this.commitPauseNanos = commitPauseNanos;
+    }
+
+    int getSkippedScanCount() {
+        return sealIndexes.size();
+    }
+
+    @Override
+    public void scanPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
+        sendRequest(createRead(partition, scans, limit, commitPauseNanos), callback);
+    }
+
+    @Override
+    public void readPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
+        sendRequest(
+                new PartitionRequest.ReadSinglePartition(
+                        partition.id(), partition.extent(), root, scans, limit.stopBytes(), limit.maxBytes()),
+                callback);
+    }
+
+    @Override
+    public void readVersion(Arc partition, Consumer<Response> callback) {
+        sendRequest(createRead(partition, List.of(), ScanLimit.FULL_REPLY, 0), callback);
+    }
+
+    @Override
+    public boolean wasEmpty(PartitionInterval key) {
+        return services.emptyIntervals().wasEmpty(key);
+    }
+
+    @Override
+    public void recordScan(Arc partition, PartitionInterval key, boolean isEmpty) {
+        if (isEmpty) {
+            services.emptyIntervals().addEmptyScan(coordinatorArc, root, partition.id(), key);
+        } else {
+            services.emptyIntervals().removeInterval(key);
+        }
+    }
+
+    @Override
+    public boolean skipIfSealed(PartitionInterval key) {
+        Long sealIndex = services.emptyIntervals().findSealIndex(key);
+        if (sealIndex != null) {
+            sealIndexes.merge(key, sealIndex, Math::min);
+        }
+        return sealIndex != null;
+    }
+
+    @Override
+    public void checkSeals(BiConsumer<Boolean, List<String>> callback) {
+        if (sealIndexes.isEmpty()) {
+            callback.accept(true, List.of());
+            return;
+        }
+        long deadlineNanos = services.scheduler().getNanos() + ReadConfirmer.TIMEOUT_NANOS;
+        services.confirmer()
+                .confirm(new SealCheck(
+                        coordinatorArc, root, Collections.min(sealIndexes.values()), deadlineNanos, (areValid, nodes) -> {
+                            if (!areValid) {
+                                sealIndexes.keySet().forEach(services.emptyIntervals()::removeSeal);
+                            }
+                            callback.accept(areValid, nodes);
+                        }));
+    }
+
+    private PartitionRequest createRead(Arc partition, List<Scan> scans, ScanLimit limit, long pauseNanos) {
+        return new PartitionRequest.ReadPartition(
+                partition.id(),
+                partition.extent(),
+                root,
+                scans,
+                commitPauseId,
+                pauseNanos,
+                limit.stopBytes(),
+                limit.maxBytes());
+    }
+
+    private void sendRequest(PartitionRequest request, Consumer<Response> callback) {
+        services.router().callPartition(root, request, reply -> callback.accept(reply.response()));
+    }
+}

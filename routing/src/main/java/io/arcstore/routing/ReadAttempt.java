@@ -1,0 +1,223 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
+import io.arcstore.protocol.ScanResult;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to read a snapshot across partitions: it scans the partitions that it needs, then reads the version of each one's last
+ * write, linearizably. If none has changed, all partitions held what they returned at the moment between the two phases. So the scans
+ * need no confirmation, and any replica may serve them. A transaction cannot be half visible at that moment, because a partition that it has
+ * locked does not answer. Sealed intervals are skipped, and the second phase confirms that they were still sealed.
+ *
+ * <p>The partitions of a step are read in parallel, each with an equal share of the unused reservation. With
+ * {@link #SEQUENTIAL_BYTES} they are read one at a time instead, and the documents beyond the reply are discarded after each,
+ * so the memory does not depend on the number of partitions or scans.
+ */
+public final class ReadAttempt {
+    /** One full reply, and the answer of one more partition. */
+    public static final long SEQUENTIAL_BYTES = 2 * ScanLimit.FULL_REPLY.maxBytes();
+
+    private final PartitionAccess access;
+    private final long reservedBytes;
+    private final Listener listener;
+    private final List<ScanMerger> mergers = new ArrayList<>();
+    private final Map<Arc, Long> lastVersions = new LinkedHashMap<>();
+    private final Set<String> nodes = new LinkedHashSet<>();
+    /** The partitions that may have paused their commits until the validation. */
+    private final Set<Arc> pausedPartitions = new LinkedHashSet<>();
+
+    private long receivedBytes;
+    private int pendingCount;
+    private boolean hasSkippedSeal;
+    private boolean hasConflict;
+    private Response.@Nullable ErrorResponse refusal;
+
+    /** Whether the only request so far is a linearizable read of one partition, which needs no validation. */
+    private boolean isSinglePartition;
+
+    /** Gets exactly one call. */
+    public interface Listener {
+        void onSnapshot(List<ScanResult> results, List<String> nodes);
+
+        /** A partition or a seal has changed between the phases. */
+        void onConflict();
+
+        /** The code is STALE_EPOCH if a partition has been split, and TOO_LARGE if the reservation is too small. */
+        void onRefusal(Response.ErrorResponse errorResponse);
+    }
+
+    public ReadAttempt(PartitionAccess access, long reservedBytes, Listener listener) {
+        this.access = access;
+        this.reservedBytes = reservedBytes;
+        this.listener = listener;
+    }
+
+    /** With {@code expectsSinglePartition}, a first step that has only one partition takes no commit pause. */
+    public void start(List<Scan> scans, List<Arc> partitions, boolean expectsSinglePartition) {
+        isSinglePartition = expectsSinglePartition;
+        scans.forEach(scan -> mergers.add(new ScanMerger(scan, partitions)));
+        readNextPartitions();
+    }
+
+    private void readNextPartitions() {
+        Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
+        for (ScanMerger merger : mergers) {
+            for (Arc partition : takePartitionsToScan(merger)) {
+                readers.computeIfAbsent(partition, ignored -> new ArrayList<>()).add(merger);
+            }
+        }
+        isSinglePartition &= !hasSkippedSeal && lastVersions.size() + readers.size() == 1;
+        if (readers.isEmpty() && isSinglePartition) {
+            sendResult();
+        } else if (readers.isEmpty()) {
+            startValidation();
+        } else if (reservedBytes == SEQUENTIAL_BYTES) {
+            readSequentially(readers.entrySet().iterator());
+        } else {
+            long shareBytes = Math.max(0, reservedBytes - receivedBytes) / readers.size();
+            scanPartitions(
+                    readers, new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), shareBytes), this::readNextPartitions);
+        }
+    }
+
+    private void readSequentially(Iterator<Map.Entry<Arc, List<ScanMerger>>> readers) {
+        while (readers.hasNext()) {
+            Map.Entry<Arc, List<ScanMerger>> next = readers.next();
+            Arc partition = next.getKey();
+            long stopBytes = 0;
+            List<ScanMerger> partitionMergers = new ArrayList<>();
+            long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
+            for (ScanMerger merger : mergers) {
+                long mergerBytes = merger.trimDocuments(remainingBytes);
+                if (next.getValue().contains(merger) && !merger.endsBefore(partition)) {
+                    partitionMergers.add(merger);
+                    stopBytes = Math.max(stopBytes, remainingBytes - merger.sumBytesBefore(partition));
+                }
+                remainingBytes -= mergerBytes;
+            }
+            if (!partitionMergers.isEmpty()) {
+                scanPartitions(
+                        Map.of(partition, partitionMergers),
+                        ScanLimit.stopAfter(stopBytes),
+                        () -> readSequentially(readers));
+                return;
+            }
+        }
+        readNextPartitions();
+    }
+
+    private List<Arc> takePartitionsToScan(ScanMerger merger) {
+        List<Arc> partitions = new ArrayList<>();
+        for (Arc partition :
+                merger.takeNextPartitions(next -> access.wasEmpty(PartitionInterval.of(next, merger.getScan())))) {
+            if (access.skipIfSealed(PartitionInterval.of(partition, merger.getScan()))) {
+                hasSkippedSeal = true;
+            } else {
+                partitions.add(partition);
+            }
+        }
+        return partitions;
+    }
+
+    private void scanPartitions(Map<Arc, List<ScanMerger>> readers, ScanLimit limit, Runnable onUnchanged) {
+        pendingCount = readers.size();
+        readers.forEach((partition, partitionMergers) -> {
+            List<Scan> scans = partitionMergers.stream()
+                    .map(merger -> merger.clipScan(partition))
+                    .toList();
+            Consumer<Response> callback = response -> {
+                acceptResponse(partition, partitionMergers, response);
+                completeRequest(onUnchanged);
+            };
+            if (isSinglePartition) {
+                access.readPartition(partition, scans, limit, callback);
+            } else {
+                pausedPartitions.add(partition);
+                access.scanPartition(partition, scans, limit, callback);
+            }
+        });
+    }
+
+    private void startValidation() {
+        pausedPartitions.clear();
+        pendingCount = lastVersions.size() + 1;
+        for (Arc partition : List.copyOf(lastVersions.keySet())) {
+            access.readVersion(partition, response -> {
+                acceptResponse(partition, List.of(), response);
+                completeRequest(this::sendResult);
+            });
+        }
+        access.checkSeals((areValid, contactedNodes) -> {
+            nodes.addAll(contactedNodes);
+            hasConflict |= !areValid;
+            completeRequest(this::sendResult);
+        });
+    }
+
+    private void acceptResponse(Arc partition, List<ScanMerger> partitionMergers, Response response) {
+        if (response instanceof Response.ErrorResponse errorResponse) {
+            refusal = refusal == null ? errorResponse : refusal;
+            return;
+        }
+        Response.PartitionResult result = (Response.PartitionResult) response;
+        if (lastVersions.computeIfAbsent(partition, ignored -> result.lastVersion()) != result.lastVersion()) {
+            hasConflict = true;
+            return;
+        }
+        nodes.addAll(result.nodes());
+        receivedBytes += ScanLimit.sumReplyBytes(result.results());
+        for (int index = 0; index < partitionMergers.size(); index++) {
+            ScanMerger merger = partitionMergers.get(index);
+            ScanResult scanResult = result.results().get(index);
+            merger.addResult(partition, scanResult);
+            access.recordScan(
+                    partition,
+                    PartitionInterval.of(partition, merger.getScan()),
+                    scanResult.documents().isEmpty() && !scanResult.hasMore());
+        }
+    }
+
+    /** After the last request of a step, either runs {@code onUnchanged} or ends the attempt. */
+    private void completeRequest(Runnable onUnchanged) {
+        if (--pendingCount > 0) {
+            return;
+        }
+        if (refusal != null) {
+            endCommitPauses();
+            listener.onRefusal(refusal);
+        } else if (hasConflict) {
+            endCommitPauses();
+            listener.onConflict();
+        } else {
+            onUnchanged.run();
+        }
+    }
+
+    /** They would otherwise last as long as any later attempt has asked for. */
+    private void endCommitPauses() {
+        pausedPartitions.forEach(partition -> access.readVersion(partition, ignored -> {}));
+    }
+
+    private void sendResult() {
+        List<ScanResult> results = new ArrayList<>();
+        long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
+        for (ScanMerger merger : mergers) {
+            ScanResult result = merger.createResult(remainingBytes);
+            remainingBytes -= ScanLimit.sumReplyBytes(List.of(result));
+            results.add(result);
+        }
+        listener.onSnapshot(results, List.copyOf(nodes));
+    }
+}
