@@ -162,7 +162,7 @@ public final class Node implements NodeEndpoint {
         confirmer = new ReadConfirmer(context);
         ArcScanner scanner = new ArcScanner(context);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
-        reads = new ReadService(context, replicas, confirmer, scanner, crossArc::coordinateRead);
+        reads = new ReadService(context, replicas, confirmer, scanner, crossArc);
         writes = new WriteService(context, replicas, scanner, crossArc::requestUnsealing);
         topologyService = new TopologyService(context, replicas);
         statusCollector = new StatusCollector(context, replicas, topologyService.getHistoryGuard());

@@ -31,6 +31,8 @@ public record PartitionStep(Kind kind, long splitEpoch, long commitPauseId, long
     }
 
     /**
+     * What a partition reports beside the results of a step.
+     *
      * @param lastVersion the version of the last write of the partition before the scans
      * @param leaderHint where to send the next scan, because only the leader can pause commits
      */

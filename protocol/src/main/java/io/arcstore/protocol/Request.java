@@ -41,7 +41,19 @@ public sealed interface Request
      * @param arcEpoch {@link Arc#getEpoch} of the descriptor that the sender routed by
      */
     @Tag(52624)
-    record Read(long arcId, long arcEpoch, @Nullable Position root, List<Scan> scans) implements Request {}
+    record Read(
+            long arcId,
+            long arcEpoch,
+            @Nullable Position root,
+            List<Scan> scans,
+
+            @OptionalField(1) @Since(PartitionStep.FORMAT_VERSION) @Nullable
+            PartitionStep partitionStep)
+            implements Request {
+        public Read(long arcId, long arcEpoch, @Nullable Position root, List<Scan> scans) {
+            this(arcId, arcEpoch, root, scans, null);
+        }
+    }
 
     /**
      * A read whose sender also sends a {@link Probe} to {@code confirmingVoterId}. A voter that forms a quorum with that node may answer with a

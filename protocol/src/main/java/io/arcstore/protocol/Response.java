@@ -41,10 +41,20 @@ public sealed interface Response
      *
      * @param appliedIndex a log index of the addressed arc, for the low watermark of later writes
      * @param nodes every node that took part
+     * @param partitionState present exactly if the read had a {@link PartitionStep}
      */
     @Tag(46858)
-    record ReadResult(long topologyEpoch, long appliedIndex, List<String> nodes, List<ScanResult> results)
-            implements Response {}
+    record ReadResult(
+            long topologyEpoch,
+            long appliedIndex,
+            List<String> nodes,
+            List<ScanResult> results,
+            @OptionalField(1) PartitionStep.@Nullable State partitionState)
+            implements Response {
+        public ReadResult(long topologyEpoch, long appliedIndex, List<String> nodes, List<ScanResult> results) {
+            this(topologyEpoch, appliedIndex, nodes, results, null);
+        }
+    }
 
     /**
      * A result that may be stale. It is linearizable only if it {@link #isConfirmedBy} a probe of the same arc and root that was

@@ -42,6 +42,17 @@ abstract class Call {
     /** Reports the end of a call without an answer. {@code cause} completes a sentence such as "no answer ...". */
     abstract void onAbort(String cause);
 
+    /** Returns the peer that a {@link HedgedSelection} tries first whatever its score, or null. */
+    @Nullable
+    Peer findPreferredReader(Route route) {
+        return null;
+    }
+
+    /** Returns the age below which a {@link HedgedSelection} does not count an attempt as late. */
+    long getMinHedgeDelayNanos(Route route) {
+        return 0;
+    }
+
     final int compareWakeOrder(Call other) {
         return wakeNanos != other.wakeNanos
                 ? Long.compare(wakeNanos, other.wakeNanos)

@@ -18,7 +18,9 @@ public final class CommitPausePolicy {
     public long getPauseNanos(int attemptIndex, boolean isSequential) {
         long firstPauseNanos = isSequential
                 ? MAX_FIRST_PAUSE_NANOS
-                : Math.max(MIN_FIRST_PAUSE_NANOS, Math.min(PAUSE_TO_ATTEMPT_RATIO * meanAttemptNanos, MAX_FIRST_PAUSE_NANOS));
+                : Math.max(
+                        MIN_FIRST_PAUSE_NANOS,
+                        Math.min(PAUSE_TO_ATTEMPT_RATIO * meanAttemptNanos, MAX_FIRST_PAUSE_NANOS));
         return firstPauseNanos << attemptIndex;
     }
 

@@ -14,10 +14,8 @@ final class HedgedSelection extends OwnerSelection {
     private static final long MAX_SCORED_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int DELAYS_UNTIL_OVERDUE = 25;
     private static final int READS_PER_CONNECTION_CHECK = 64;
-    private static final int DELAY_PER_CROSS_ARC_LATENCY = 3;
     private static final int CROSS_ARC_SMOOTHING_READS = 8;
 
-    /** A second coordinator makes the reads of a split root conflict, so they are late only by their own standard. */
     private long minDelayNanos;
 
     HedgedSelection(RouterContext context) {
@@ -27,8 +25,12 @@ final class HedgedSelection extends OwnerSelection {
     @Override
     @Nullable
     Peer selectPeer(Call call, Route route, long nowNanos) {
-        minDelayNanos = DELAY_PER_CROSS_ARC_LATENCY * route.crossArcLatencyNanos;
+        minDelayNanos = call.getMinHedgeDelayNanos(route);
         if (call.pendingAttempts.isEmpty()) {
+            Peer preferred = call.findPreferredReader(route);
+            if (preferred != null && isEligible(call, preferred, nowNanos)) {
+                return preferred;
+            }
             recordMissedRead(route, nowNanos);
             return OwnerRanking.selectReader(this, call, route, nowNanos);
         }

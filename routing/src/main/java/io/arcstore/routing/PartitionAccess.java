@@ -22,6 +22,11 @@ public interface PartitionAccess {
     /** Reads the last version of a scanned {@code partition} linearizably, and ends its commit pause. */
     void readVersion(Arc partition, Consumer<Response> callback);
 
+    /** Returns whether the scan of {@code partition} is expected to be late. It is only a hint. */
+    default boolean isSlow(Arc partition) {
+        return false;
+    }
+
     /** Returns whether the last scan of {@code key} found nothing. It is only a hint. */
     boolean wasEmpty(PartitionInterval key);
 

@@ -87,8 +87,19 @@ public final class ReadAttempt {
             readSequentially(readers.entrySet().iterator());
         } else {
             long shareBytes = Math.max(0, reservedBytes - receivedBytes) / readers.size();
-            scanPartitions(
-                    readers, new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), shareBytes), this::readNextPartitions);
+            readInParallel(readers, new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), shareBytes));
+        }
+    }
+
+    /** Slow partitions are scanned before the others, whose commits would otherwise be paused while they are awaited. */
+    private void readInParallel(Map<Arc, List<ScanMerger>> readers, ScanLimit limit) {
+        Map<Arc, List<ScanMerger>> slowReaders = new LinkedHashMap<>(readers);
+        slowReaders.keySet().removeIf(partition -> !access.isSlow(partition));
+        if (slowReaders.isEmpty() || slowReaders.size() == readers.size()) {
+            scanPartitions(readers, limit, this::readNextPartitions);
+        } else {
+            readers.keySet().removeAll(slowReaders.keySet());
+            scanPartitions(slowReaders, limit, () -> scanPartitions(readers, limit, this::readNextPartitions));
         }
     }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * results, by {@link Response.TentativeResult#isConfirmedBy}. If a probe contradicts a result, or none answers, the call
  * continues with ordinary reads, which the owner confirms itself. See journal/one-round-trip-reads.md.
  */
-final class ReadCall extends ArcCall {
+class ReadCall extends ArcCall {
     /** With other replica counts, two voters are not the smallest quorum, or there is no choice among them. */
     private static final int OWNER_COUNT = 3;
 
@@ -25,6 +25,8 @@ final class ReadCall extends ArcCall {
 
     /** How many hedge delays a result waits for a probe, and for the hedge of that probe. */
     private static final int CONFIRMATION_TIMEOUT_DELAYS = 3;
+
+    private static final int DELAY_PER_CROSS_ARC_LATENCY = 3;
 
     private final ReadPlan plan;
     private final List<Candidate> candidates = new ArrayList<>(1);
@@ -53,6 +55,7 @@ final class ReadCall extends ArcCall {
     }
 
     @Override
+    @Nullable
     Request prepareAttempt(Arc arc, Route route, Peer reader, long nowNanos) {
         Request.Read read = createRequest(arc);
         if (isOrdinary
@@ -69,6 +72,17 @@ final class ReadCall extends ArcCall {
         }
         Peer voter = probes.probeVoterFor(reader, nowNanos);
         return voter == null ? read : new Request.TentativeRead(read, Objects.requireNonNull(voter.nodeId), true);
+    }
+
+    /** A second coordinator makes the reads of a split root conflict, so they are late only by their own standard. */
+    @Override
+    long getMinHedgeDelayNanos(Route route) {
+        return isCrossArc
+                ? DELAY_PER_CROSS_ARC_LATENCY
+                        * Math.max(
+                                route.crossArcLatencyNanos,
+                                context.hedgePolicy().getDelayNanos())
+                : 0;
     }
 
     @Override

@@ -35,6 +35,7 @@ public final class Router {
     private final Dispatcher dispatcher;
     private final RouteTable table;
     private final RouterContext context;
+    private final SplitRootReader splitRootReader;
     private final long clientId;
     private long writeCount;
     private long captureCount;
@@ -49,6 +50,7 @@ public final class Router {
         this.table = new RouteTable(seeds);
         this.context =
                 new RouterContext(dispatcher, table, new HedgePolicy(), new ClusterMonitor(dispatcher, table, random));
+        this.splitRootReader = new SplitRootReader(context, random);
         this.clientId = random.nextLong();
     }
 
@@ -343,10 +345,12 @@ public final class Router {
                 onFailure.accept(createFailure(reply.response()));
             }
         };
-        dispatcher.start(new ReadCall(context, plan, timeoutNanos, callback));
+        if (!splitRootReader.tryRead(plan, timeoutNanos, callback)) {
+            dispatcher.start(new ReadCall(context, plan, timeoutNanos, callback));
+        }
     }
 
-    private static List<String> mergeNodes(List<String> reported, List<String> contacted) {
+    static List<String> mergeNodes(List<String> reported, List<String> contacted) {
         return reported.containsAll(contacted)
                 ? reported
                 : Stream.concat(reported.stream(), contacted.stream())

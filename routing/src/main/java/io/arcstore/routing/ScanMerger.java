@@ -64,8 +64,7 @@ final class ScanMerger {
         int minCount = Math.max(1, stepCount);
         int count = 0;
         while (!unreadPartitions.isEmpty()
-                && (count < minCount
-                        || getEntryPoint(unreadPartitions.get(0)).equals(entryPoint))) {
+                && (count < minCount || getEntryPoint(unreadPartitions.get(0)).equals(entryPoint))) {
             Arc partition = unreadPartitions.remove(0);
             next.add(partition);
             if (!isExpectedEmpty.test(partition)) {
@@ -101,17 +100,13 @@ final class ScanMerger {
         if (result.hasMore()
                 && part.limit() < scan.limit()
                 && result.documents().size() == part.limit()) {
-            remainders.put(
-                    partition.id(),
-                    scan.withInterval(part.interval())
-                            .continueAfter(getLastPosition(result)));
+            remainders.put(partition.id(), scan.withInterval(part.interval()).continueAfter(getLastPosition(result)));
             unreadPartitions.add(partition);
             unreadPartitions.sort(Comparator.comparing(this::getEntryPoint, order));
         } else if (result.hasMore()) {
             Position end = result.documents().isEmpty()
                     ? getEntryPoint(partition)
-                    : getStartPoint(
-                            scan.continueAfter(getLastPosition(result)));
+                    : getStartPoint(scan.continueAfter(getLastPosition(result)));
             truncateAt(end);
         }
     }

@@ -14,9 +14,11 @@ import io.arcstore.model.Stripe;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -104,9 +106,9 @@ class ScanMergerTest {
     private static List<Arc> readPartitions(
             ScanMerger merger, List<StoredDocument> documents, Supplier<Integer> maxCounts) {
         List<Arc> readPartitions = new ArrayList<>();
-        for (List<Arc> next = merger.takeNextPartitions(_ -> false);
+        for (List<Arc> next = merger.takeNextPartitions(ignored -> false);
                 !next.isEmpty();
-                next = merger.takeNextPartitions(_ -> false)) {
+                next = merger.takeNextPartitions(ignored -> false)) {
             for (Arc partition : next) {
                 Stream<StoredDocument> held =
                         documents.stream().filter(document -> partition.extent().contains(document.position()));
@@ -120,10 +122,12 @@ class ScanMergerTest {
     private static ScanResult runScan(Scan scan, Stream<StoredDocument> documents, int maxCount) {
         List<StoredDocument> selected = documents
                 .filter(document -> scan.interval().contains(document.position()))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (scan.isDescending()) {
+            Collections.reverse(selected);
+        }
         int count = Math.min(selected.size(), Math.min(scan.limit(), maxCount));
-        return new ScanResult(
-                (scan.isDescending() ? selected.reversed() : selected).subList(0, count), count < selected.size());
+        return new ScanResult(selected.subList(0, count), count < selected.size());
     }
 
     /** Three ranges, then three stripes, of which one is split by range. */

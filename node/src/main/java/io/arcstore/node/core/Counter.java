@@ -43,6 +43,8 @@ public enum Counter {
     CROSS_ARC_READS,
     /** Rounds of cross-arc reads that were repeated because a partition changed. */
     CROSS_ARC_READ_CONFLICTS,
+    /** Versions of partitions that this node read for clients that coordinate their own reads across arcs. */
+    PARTITION_VALIDATIONS,
     /** Scans of empty intervals that cross-arc reads skipped because of a seal. */
     SEALED_SCANS_SKIPPED,
     /** Times that a replica found new damage among its documents. */

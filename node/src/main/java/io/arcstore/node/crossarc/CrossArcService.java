@@ -7,6 +7,8 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
+import io.arcstore.node.read.ReadService;
+import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.Command;
 import io.arcstore.protocol.BackupRequest;
@@ -19,9 +21,10 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The entry points of this package: one node's parts as coordinator and as partition. */
-public final class CrossArcService {
+public final class CrossArcService implements ReadService.CrossArcReader {
     private final PartitionRouter router;
     private final PartitionReader partitionReader;
     private final BackupSnapshots backupSnapshots;
@@ -40,9 +43,19 @@ public final class CrossArcService {
         transactions = new TransactionCoordinator(context, replicas, router);
     }
 
-    /** Serves a client's read that spans the partitions of its root. */
+    @Override
     public void coordinateRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder) {
         reads.onRead(read, channel, responder);
+    }
+
+    @Override
+    public void servePartitionStep(
+            ArcReplica replica,
+            Request.Read read,
+            Request.@Nullable TentativeRead tentativeRead,
+            ReplyChannel channel,
+            Consumer<Response> responder) {
+        partitionReader.onClientStep(replica, read, tentativeRead, channel, responder);
     }
 
     /** Starts to remove the seals of a partition that this node leads, for a put at {@code position}. */

@@ -1,15 +1,11 @@
 package io.arcstore.node.crossarc;
 
-import io.arcstore.model.Arc;
-import io.arcstore.model.Extent;
-import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Seals;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.routing.PartitionInterval;
 import java.util.LinkedHashMap;

@@ -94,7 +94,11 @@ final class NodePartitionAccess implements PartitionAccess {
         long deadlineNanos = services.scheduler().getNanos() + ReadConfirmer.TIMEOUT_NANOS;
         services.confirmer()
                 .confirm(new SealCheck(
-                        coordinatorArc, root, Collections.min(sealIndexes.values()), deadlineNanos, (areValid, nodes) -> {
+                        coordinatorArc,
+                        root,
+                        Collections.min(sealIndexes.values()),
+                        deadlineNanos,
+                        (areValid, nodes) -> {
                             if (!areValid) {
                                 sealIndexes.keySet().forEach(services.emptyIntervals()::removeSeal);
                             }

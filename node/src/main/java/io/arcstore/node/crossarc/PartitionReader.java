@@ -1,6 +1,10 @@
 package io.arcstore.node.crossarc;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
@@ -13,11 +17,16 @@ import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.PartitionRequest.ReadPartition;
+import io.arcstore.protocol.PartitionStep;
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the part of one partition in a cross-arc read. */
 final class PartitionReader {
@@ -45,20 +54,93 @@ final class PartitionReader {
             responder.accept(errorResponses.createNotOwner(read.arcId(), read.root(), "has no replica of"));
             return;
         }
-        PendingRead pending = new PendingRead(replica, read, rootHash, channel, responder);
-        ArcStateMachine machine = replica.findMachine();
-        if (machine != null
-                && read.commitPauseNanos() > 0
-                && !read.scans().isEmpty()
-                && replica.getRaft().isEstablishedLeader()) {
-            // If this leader is deposed and its state is stale, the confirmed validation finds a later version.
-            pending.onPassed(machine);
+        new PendingRead(replica, read, rootHash, channel, responder)
+                .start(read.commitPauseNanos() > 0 && !read.scans().isEmpty());
+    }
+
+    void onClientStep(
+            ArcReplica replica,
+            Request.Read read,
+            Request.@Nullable TentativeRead tentativeRead,
+            ReplyChannel channel,
+            Consumer<Response> responder) {
+        PartitionStep step = Objects.requireNonNull(read.partitionStep());
+        Arc arc = Objects.requireNonNull(replica.findMachine()).getArc();
+        Position root = read.root();
+        if (arc.splitEpoch() != step.splitEpoch()) {
+            responder.accept(errorResponses.createWithReason(arc.id(), root, ErrorCode.STALE_EPOCH, "has split"));
+        } else if (root == null || !isPartitionOf(arc.extent(), root, read.scans())) {
+            responder.accept(Response.ErrorResponse.of(
+                    ErrorCode.INVALID_REQUEST,
+                    "a partition step needs scans inside a partition of a split root; arc " + arc.id() + " is none"));
         } else {
-            confirmer.confirm(pending);
+            boolean isScan = step.kind() == PartitionStep.Kind.SCAN;
+            if (step.kind() == PartitionStep.Kind.VALIDATE) {
+                context.counters().increment(Counter.PARTITION_VALIDATIONS);
+            }
+            ReadPartition partitionRead = new ReadPartition(
+                    arc.id(),
+                    arc.extent(),
+                    root,
+                    step.kind() == PartitionStep.Kind.VALIDATE ? List.of() : read.scans(),
+                    step.commitPauseId(),
+                    isScan ? Math.clamp(step.commitPauseNanos(), 0, PartitionStep.MAX_COMMIT_PAUSE_NANOS) : 0,
+                    ScanLimit.FULL_REPLY.stopBytes(),
+                    Math.clamp(step.maxBytes(), 0, ScanLimit.FULL_REPLY.maxBytes()));
+            new ClientRead(replica, partitionRead, tentativeRead, channel, responder).start(isScan);
         }
     }
 
-    private final class PendingRead extends ReadBarrier implements BoundedScan.Caller {
+    /** A token is checked against the scans, so this also keeps a client from pausing an arc that it may not read. */
+    private static boolean isPartitionOf(Extent extent, Position root, List<Scan> scans) {
+        return !scans.isEmpty()
+                && !extent.encloses(Interval.ofSubtree(root))
+                && scans.stream()
+                        .allMatch(scan ->
+                                !scan.interval().isEmpty() && extent.interval().encloses(scan.interval()));
+    }
+
+    private final class ClientRead extends PendingRead {
+        private final Request.@Nullable TentativeRead tentativeRead;
+
+        ClientRead(
+                ArcReplica replica,
+                ReadPartition read,
+                Request.@Nullable TentativeRead tentativeRead,
+                ReplyChannel channel,
+                Consumer<Response> responder) {
+            super(replica, read, read.root().getRootHash(), channel, responder);
+            this.tentativeRead = tentativeRead;
+        }
+
+        @Override
+        protected @Nullable String findClientConfirmingVoterId() {
+            return tentativeRead == null ? null : tentativeRead.confirmingVoterId();
+        }
+
+        @Override
+        protected boolean isLogProbedByClient() {
+            return tentativeRead != null && tentativeRead.isLogProbed();
+        }
+
+        @Override
+        public boolean isContinuation() {
+            return false;
+        }
+
+        @Override
+        Response createResult(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
+            Response.ReadResult result = new Response.ReadResult(
+                    context.topology().get().getEpoch(),
+                    machine.getAppliedIndex(),
+                    getNodes(),
+                    results,
+                    new PartitionStep.State(lastVersion, getReplica().getRaft().getLeaderId()));
+            return createResponse(result, context.peers().isSlow(context.nodeId()));
+        }
+    }
+
+    private class PendingRead extends ReadBarrier implements BoundedScan.Caller {
         private final ReadPartition read;
         private final ReplyChannel channel;
         private final Consumer<Response> responder;
@@ -73,6 +155,26 @@ final class PartitionReader {
             this.read = read;
             this.channel = channel;
             this.responder = responder;
+        }
+
+        /**
+         * A scan that {@code isValidatedLater} needs no barrier: if this state is stale, the validation finds a later version. A
+         * follower that stands in for a pausing leader still catches up first, because that partition is being written.
+         */
+        void start(boolean isValidatedLater) {
+            ArcStateMachine machine = getReplica().findMachine();
+            if (machine != null
+                    && isValidatedLater
+                    && (read.commitPauseNanos() == 0 || getReplica().getRaft().isEstablishedLeader())) {
+                onPassed(machine);
+            } else {
+                confirmer.confirm(this);
+            }
+        }
+
+        Response createResult(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
+            return new Response.PartitionResult(
+                    lastVersion, getNodes(), results, getReplica().getRaft().getLeaderId());
         }
 
         @Override
@@ -122,8 +224,7 @@ final class PartitionReader {
         private void respond(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
             if (isCurrent(machine)) {
                 getReplica().countRead();
-                responder.accept(new Response.PartitionResult(
-                        lastVersion, getNodes(), results, getReplica().getRaft().getLeaderId()));
+                responder.accept(createResult(machine, lastVersion, results));
             } else {
                 restartBarrier();
             }

@@ -1,6 +1,5 @@
 package io.arcstore.node.crossarc;
 
-import io.arcstore.protocol.ScanLimit;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -9,9 +8,9 @@ import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ReplicaRegistry;
-import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.routing.CommitPausePolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,8 +47,8 @@ final class ReadCoordinator {
             ReadMemory scanMemory) {
         this.context = context;
         this.replicas = replicas;
-        this.services =
-                new NodePartitionAccess.Services(context.scheduler(), router, confirmer, new EmptyIntervals(context.scheduler(), router));
+        this.services = new NodePartitionAccess.Services(
+                context.scheduler(), router, confirmer, new EmptyIntervals(context.scheduler(), router));
         this.roundMemory = new ReadMemory(context.scheduler(), context.options().memory());
         this.scanMemory = scanMemory;
     }

@@ -3,21 +3,20 @@ package io.arcstore.node.crossarc;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Position;
+import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
-import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
-import io.arcstore.node.core.Counter;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.routing.CommitPausePolicy;
 import io.arcstore.routing.ReadAttempt;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * Repeats a {@link ReadAttempt} until one validates: with longer commit pauses after a conflict, and with a larger
@@ -101,7 +100,7 @@ final class ReadRound implements ReadMemory.Requester {
             return;
         }
         // A long scan would pause commits for long, so it first tries without a commit pause.
-        boolean expectsSinglePartition = attemptIndex == 0 && ArcScanner.isOneLongScan(query.scans());
+        boolean expectsSinglePartition = attemptIndex == 0 && Scan.isOneLongScan(query.scans());
         AttemptListener listener = new AttemptListener();
         new ReadAttempt(listener.access, reservedBytes, listener)
                 .start(query.scans(), partitions, expectsSinglePartition);
@@ -142,7 +141,9 @@ final class ReadRound implements ReadMemory.Requester {
                 repeatAttempt();
             } else if (errorResponse.code() == ErrorCode.TOO_LARGE && !isSequential) {
                 reserveAndAttempt(
-                        reservedBytes < memory.getMediumBytes() ? memory.getMediumBytes() : ReadAttempt.SEQUENTIAL_BYTES);
+                        reservedBytes < memory.getMediumBytes()
+                                ? memory.getMediumBytes()
+                                : ReadAttempt.SEQUENTIAL_BYTES);
             } else {
                 // The hints of a partition would mislead the client about the coordinator arc.
                 refuseRead(errorResponse.code(), errorResponse.message());

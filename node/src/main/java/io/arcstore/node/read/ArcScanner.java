@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs scans against the applied state of one arc, from the cache if it can. */
 public final class ArcScanner {
-    /** A scan of a partition with at least this limit counts as a page of a cursor, which is not read again. */
-    private static final int MIN_LONG_SCAN_LIMIT = 50;
-
     /** A read of a whole arc is a page of an export. This size leaves a medium reservation room for the last document. */
     private static final ScanLimit EXPORT_LIMIT = ScanLimit.stopAfter(1792 << 10);
 
@@ -115,7 +112,7 @@ public final class ArcScanner {
 
     private BoundedScan.StoreRead createRootRead(ArcStateMachine machine, Position root, List<Scan> scans) {
         Keyspace keyspace = machine.getKeyspace();
-        if (isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
+        if (Scan.isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
             return (limit, callback) -> context.store()
                     .readRoots(
                             keyspace.keyPrefix(),
@@ -131,10 +128,6 @@ public final class ArcScanner {
             ArcStateMachine machine, List<Scan> scans, ScanLimit limit) {
         int keyPrefix = machine.getKeyspace().keyPrefix();
         return DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, keyPrefix, scans, limit));
-    }
-
-    public static boolean isOneLongScan(List<Scan> scans) {
-        return scans.size() == 1 && scans.getFirst().limit() >= MIN_LONG_SCAN_LIMIT;
     }
 
     /** Returns the parts of {@code scans} that lie in the interval of {@code arc}. */

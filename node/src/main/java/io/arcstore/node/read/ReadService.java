@@ -14,6 +14,7 @@ import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.PartitionStep;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -36,9 +37,17 @@ public final class ReadService {
     private final ArcScanner scanner;
     private final CrossArcReader crossArcReader;
 
-    /** Serves the reads that span the partitions of a root whose coordinator arc is here. */
     public interface CrossArcReader {
+        /** Serves a read that spans the partitions of a root whose coordinator arc is here. */
         void coordinateRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder);
+
+        /** Serves a read with a {@link PartitionStep} on a {@code replica} that has a state machine. */
+        void servePartitionStep(
+                ArcReplica replica,
+                Request.Read read,
+                Request.@Nullable TentativeRead tentativeRead,
+                ReplyChannel channel,
+                Consumer<Response> responder);
     }
 
     public ReadService(
@@ -72,6 +81,10 @@ public final class ReadService {
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
         if (replica == null || machine == null) {
             responder.accept(errorResponses.createNotOwner(read.arcId(), read.root(), "has no replica of"));
+            return;
+        }
+        if (read.partitionStep() != null) {
+            crossArcReader.servePartitionStep(replica, read, tentativeRead, channel, responder);
             return;
         }
         PendingRead pending = new PendingRead(replica, read, tentativeRead, channel, responder);

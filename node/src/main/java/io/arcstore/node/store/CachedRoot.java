@@ -1,9 +1,9 @@
 package io.arcstore.node.store;
 
-import io.arcstore.protocol.ScanLimit;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;

@@ -8,7 +8,6 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
-import io.arcstore.protocol.wire.EncodedList;
 import io.arcstore.storage.api.DocumentCursor;
 import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;

@@ -1,13 +1,12 @@
 package io.arcstore.server.net;
 
-import io.arcstore.protocol.ScanLimit;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.RequestHandler;
-import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.RequestFrame;

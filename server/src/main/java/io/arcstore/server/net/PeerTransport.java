@@ -1,16 +1,15 @@
 package io.arcstore.server.net;
 
-import io.arcstore.protocol.ScanLimit;
 import io.arcstore.client.Addresses;
 import io.arcstore.model.Member;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.Transport;
-import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.server.security.NodeCredentials;

@@ -62,6 +62,9 @@ final class DataWorkload {
     void start(boolean hasShortTimeouts, boolean hasLargeDocuments) {
         for (int count = random.nextInt(2, 5); count > 0; count--) {
             SimulatedClient client = cluster.createClient();
+            if (clients.size() == 1) {
+                client.getProcess().refusePartitionSteps();
+            }
             if (hasShortTimeouts) {
                 client.setTimeout(random.drawLogUniform(300 * MILLISECOND, 6 * SECOND));
             }

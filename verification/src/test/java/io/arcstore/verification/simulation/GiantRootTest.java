@@ -156,6 +156,8 @@ class GiantRootTest {
             if (envelope.message() instanceof PeerMessage.Call call
                     && call.request() instanceof PartitionRequest.ReadPartition read) {
                 contactedArcIds.add(read.arcId());
+            } else if (envelope.message() instanceof Request.Read read && read.partitionStep() != null) {
+                contactedArcIds.add(read.arcId());
             }
         });
         long emptiedArcId = cluster.getInspector().getArc(ORDERS + "/35").id();

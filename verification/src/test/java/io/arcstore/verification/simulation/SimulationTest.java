@@ -26,6 +26,7 @@ class SimulationTest {
             "stripe_arcs_created",
             "members_removed",
             "node_cross_arc_reads",
+            "node_partition_validations",
             "node_cross_arc_writes",
             "node_cross_arc_read_conflicts",
             "fault_at_BeginTransaction",

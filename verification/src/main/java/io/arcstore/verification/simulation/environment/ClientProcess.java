@@ -1,5 +1,6 @@
 package io.arcstore.verification.simulation.environment;
 
+import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Codec;
@@ -24,6 +25,7 @@ public final class ClientProcess {
     private final EventLoop loop;
     private final Router router;
     private final Map<String, Connection> connections = new HashMap<>();
+    private boolean arePartitionStepsRefused;
 
     public ClientProcess(String id, Network network, List<String> seedNodeIds) {
         RandomSource random = network.environment.random().fork();
@@ -33,8 +35,7 @@ public final class ClientProcess {
         this.router = new Router(
                 loop,
                 random,
-                (address, _, callId, request) ->
-                        connections.computeIfAbsent(address, Connection::new).sendRequest(callId, request),
+                (address, _, callId, request) -> sendRequest(address, callId, request),
                 seedNodeIds.stream().map(Network::getAddress).toList());
     }
 
@@ -48,6 +49,21 @@ public final class ClientProcess {
 
     public Router getRouter() {
         return router;
+    }
+
+    /** Makes nodes coordinate all reads across partitions, as they do for an older client and before a finalization. */
+    public void refusePartitionSteps() {
+        arePartitionStepsRefused = true;
+    }
+
+    private void sendRequest(String address, long callId, Request request) {
+        Request inner = request instanceof Request.TentativeRead tentative ? tentative.read() : request;
+        if (arePartitionStepsRefused && inner instanceof Request.Read read && read.partitionStep() != null) {
+            Response refusal = Response.ErrorResponse.of(ErrorCode.INVALID_REQUEST, "partition steps are refused");
+            loop.execute(() -> router.onResponse(callId, refusal));
+        } else {
+            connections.computeIfAbsent(address, Connection::new).sendRequest(callId, request);
+        }
     }
 
     private final class Connection {

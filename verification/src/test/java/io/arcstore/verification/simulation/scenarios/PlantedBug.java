@@ -32,6 +32,8 @@ enum PlantedBug implements Runnable {
     KEEP_DOCUMENTS_AFTER_MOVE,
     READ_THROUGH_TRANSACTION_LOCK,
     SKIP_CROSS_ARC_VALIDATION,
+    SKIP_CLIENT_VALIDATION,
+    SKIP_VALIDATION_PROBE,
     SKIP_SEAL_CHECK,
     LOSE_SEALS_IN_SNAPSHOT,
     LOSE_SEALS_IN_SPLIT,
@@ -112,6 +114,14 @@ enum PlantedBug implements Runnable {
                 List.of(redirectCalls("node.state.TransactionRules", "evaluateDecidedWrites", "evaluateWrites"));
             case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("routing.ReadAttempt", "lastVersion", 0L));
+            case SKIP_CLIENT_VALIDATION ->
+                List.of(replaceCalls("routing.SplitRootReader$ClientAttempt", "lastVersion", 0L));
+            case SKIP_VALIDATION_PROBE ->
+                // Returns the first argument, so that a tentative result passes as a confirmed one.
+                List.of(new CodeChange(
+                        "node.crossarc.PartitionReader$ClientRead",
+                        "createResponse",
+                        (code, _) -> code.pop().swap().pop()));
             case SKIP_SEAL_CHECK -> List.of(replaceCalls("node.crossarc.SealCheck", "getLastDecisionIndex", 0L));
             case LOSE_SEALS_IN_SNAPSHOT -> List.of(replaceCalls("node.snapshot.SnapshotHeader", "loadSeals", 0));
             case SKIP_SINGLE_PARTITION_PROBE ->
@@ -156,6 +166,8 @@ enum PlantedBug implements Runnable {
                     READ_BEFORE_COMMITTED_WRITE,
                     IGNORE_UNWRITTEN_CHANGES,
                     SKIP_SINGLE_PARTITION_PROBE,
+                    SKIP_CLIENT_VALIDATION,
+                    SKIP_VALIDATION_PROBE,
                     SKIP_CROSS_ARC_VALIDATION -> "\"old\"";
             case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
             case SKIP_FENCE_CHECK_AT_APPLY -> "P4|expected: DRAINING";
@@ -255,6 +267,10 @@ enum PlantedBug implements Runnable {
                 runScript(new SplitTest(), SplitTest::batchAcrossPartitionsIsNeverHalfVisible);
             case SKIP_CROSS_ARC_VALIDATION ->
                 runScript(new SplitTest(), SplitTest::readAcrossPartitionsNeverShowsALaterWriteWithoutAnEarlierOne);
+            case SKIP_CLIENT_VALIDATION ->
+                runScript(new ClientCoordinationTest(), ClientCoordinationTest::scanOfALaggingFollowerIsRejected);
+            case SKIP_VALIDATION_PROBE ->
+                runScript(new ClientCoordinationTest(), ClientCoordinationTest::deposedLeaderDoesNotValidateItsOwnScan);
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT ->
                 runScript(
                         new SealTest(),

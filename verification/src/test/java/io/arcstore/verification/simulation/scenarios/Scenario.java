@@ -158,6 +158,13 @@ abstract class Scenario {
         return created;
     }
 
+    /** Creates a client whose reads across partitions are all coordinated by {@code nodeId}. */
+    final SimulatedClient createDelegatingClientOf(String nodeId) {
+        SimulatedClient created = createClientOf(nodeId);
+        created.getProcess().refusePartitionSteps();
+        return created;
+    }
+
     final String addRootInArc(long arcId) {
         String root = IntStream.iterate(1, userId -> userId + 1)
                 .mapToObj(userId -> "users/" + userId)

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import java.util.Objects;
@@ -37,8 +39,8 @@ class SealTest extends Scenario {
     @Test
     void readContactsNoPartitionWhoseOrdersWereDeleted() {
         createSealedPartitions();
-        MessageHold partitionRequests = holdMessages(
-                envelope -> OTHER_NODES.contains(envelope.receiverId()) && hasCall(envelope, PartitionRequest.class));
+        MessageHold partitionRequests = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
+                && (hasCall(envelope, PartitionRequest.class) || envelope.message() instanceof Request.Read));
 
         client.put(PROFILE, NEW_VALUE).awaitValue();
         client.put(BILLING, NEW_VALUE).awaitValue();
@@ -52,6 +54,7 @@ class SealTest extends Scenario {
     @EnumSource
     void putIntoASealedPartitionIsVisibleToTheNextRead(Change change) {
         createSealedPartitions();
+        SimulatedClient sealReader = awaitSkippedSeal();
         switch (change) {
             case NONE -> {}
             case MOVE -> moveArc(inspector.getArc(NEW_ORDER).id(), OWNERS);
@@ -72,6 +75,7 @@ class SealTest extends Scenario {
 
         client.put(NEW_ORDER, NEW_VALUE).awaitValue();
 
+        assertLastOrder(sealReader, NEW_VALUE);
         assertLastOrder(NEW_VALUE);
         assertThat(isSealed()).isFalse();
         if (change == Change.COORDINATOR_DRAIN) {
@@ -82,15 +86,13 @@ class SealTest extends Scenario {
     @Test
     void coordinatorThatMissedTheSplitOfASealedPartitionSeesALaterPut() {
         createSealedPartitions();
-        cluster.waitUntil("the coordinator skips a sealed partition", () -> {
-            readAndWait();
-            return getCounter("n1", "sealed_scans_skipped") > 0;
-        });
+        SimulatedClient sealReader = awaitSkippedSeal();
         OWNERS.forEach(nodeId -> holdMessagesTo(nodeId, PeerMessage.TopologyUpdate.class));
         splitBefore(ORDERS + "/33");
 
         client.put(NEW_ORDER, NEW_VALUE).awaitValue();
 
+        assertLastOrder(sealReader, NEW_VALUE);
         assertLastOrder(NEW_VALUE);
     }
 
@@ -157,6 +159,17 @@ class SealTest extends Scenario {
         readUntilSealed();
     }
 
+    /** Returns a client whose coordinator, n1, skips a sealed partition. */
+    private SimulatedClient awaitSkippedSeal() {
+        SimulatedClient reader = createDelegatingClientOf("n1");
+        cluster.waitUntil("the coordinator skips a sealed partition", () -> {
+            assertLastOrder(reader, OLD_VALUE);
+            cluster.runFor(300 * MILLISECOND);
+            return getCounter("n1", "sealed_scans_skipped") > 0;
+        });
+        return reader;
+    }
+
     private void readUntilSealed() {
         for (int readCount = 0; !isSealed(); readCount++) {
             assertThat(readCount).as("the reads without a seal").isLessThan(200);
@@ -181,6 +194,10 @@ class SealTest extends Scenario {
     }
 
     private void assertLastOrder(String expectedValue) {
-        assertThat(awaitValues(client.read(LAST_ORDER))).as("the last order").containsExactly(expectedValue);
+        assertLastOrder(client, expectedValue);
+    }
+
+    private static void assertLastOrder(SimulatedClient reader, String expectedValue) {
+        assertThat(awaitValues(reader.read(LAST_ORDER))).as("the last order").containsExactly(expectedValue);
     }
 }

@@ -128,7 +128,7 @@ class SplitTest extends Scenario {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         MessageHold profileReads = holdMessages(envelope ->
                 OTHER_NODES.contains(envelope.receiverId()) && hasCall(envelope, PartitionRequest.ReadPartition.class));
-        Reply<Page> read = client.read(BOTH_DOCUMENTS);
+        Reply<Page> read = createDelegatingClientOf("n1").read(BOTH_DOCUMENTS);
         awaitHeldMessage(profileReads);
 
         client.put(BILLING, NEW_VALUE).awaitValue();

@@ -1,0 +1,274 @@
+package io.arcstore.routing;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.protocol.PartitionStep;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
+import io.arcstore.protocol.ScanResult;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Coordinates small reads across the partitions of a root in the client, which takes two round trips: the scans, and then the
+ * validations beside their probes. {@link ReadAttempt} has the safety argument; all state here is a hint.
+ *
+ * <p>It delegates to an owner of the coordinator arc whatever a node does better, at the cost of more round trips: a node bounds the
+ * memory of large results, skips sealed intervals, and lets equal reads of all clients share one round. See journal/split-root-pages.md.
+ */
+final class SplitRootReader {
+    private static final long MAX_RESULT_BYTES = 1 << 20;
+    private static final int MAX_ATTEMPTS = 2;
+
+    /** Beyond this, the state of the least recently used query is dropped. */
+    private static final int MAX_QUERIES = 256;
+
+    /** Longer than a failover. A node may reach a partition that this client cannot. */
+    private static final long STEP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A partition whose version has not changed for this long is scanned on any owner, without a commit pause. */
+    private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final RouterContext context;
+    private final RandomGenerator random;
+    private final CommitPausePolicy commitPausePolicy = new CommitPausePolicy();
+    private final Map<List<Scan>, QueryState> queries = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Long, VersionSpan> versionSpans = new HashMap<>();
+
+    /** The times at which a partition first and last reported its newest known version. */
+    private record VersionSpan(long version, long firstNanos, long lastNanos) {}
+
+    private static final class QueryState {
+        final DelegationPolicy policy = new DelegationPolicy();
+
+        /** What the last snapshot found empty. */
+        Set<PartitionInterval> emptyIntervals = Set.of();
+    }
+
+    SplitRootReader(RouterContext context, RandomGenerator random) {
+        this.context = context;
+        this.random = random;
+    }
+
+    /** Starts the read and returns true, unless one arc encloses it or a node should coordinate it. */
+    boolean tryRead(ReadPlan plan, long timeoutNanos, Consumer<ArcReply> callback) {
+        RouteTable table = context.table();
+        if (table.findEnclosing(plan.scans(), Scan::interval) != null
+                || table.getTopology().getCluster().getVersion().enabled() < PartitionStep.FORMAT_VERSION
+                || Scan.isOneLongScan(plan.scans())) {
+            return false;
+        }
+        QueryState query = queries.computeIfAbsent(plan.scans(), scans -> new QueryState());
+        if (queries.size() > MAX_QUERIES) {
+            queries.remove(queries.keySet().iterator().next());
+        }
+        if (!query.policy.admitRead(getNanos())) {
+            return false;
+        }
+        new ClientAttempt(new PendingRead(plan, query, getNanos(), timeoutNanos, callback), 0).start();
+        return true;
+    }
+
+    private long getNanos() {
+        return context.dispatcher().getNanos();
+    }
+
+    private boolean isIdle(Arc partition) {
+        VersionSpan span = versionSpans.get(partition.id());
+        return span != null && span.lastNanos() - span.firstNanos() >= MIN_IDLE_NANOS;
+    }
+
+    private void recordVersion(Arc partition, long version) {
+        VersionSpan span = versionSpans.get(partition.id());
+        long firstNanos = span != null && span.version() == version ? span.firstNanos() : getNanos();
+        versionSpans.put(partition.id(), new VersionSpan(version, firstNanos, getNanos()));
+    }
+
+    private record PendingRead(
+            ReadPlan plan, QueryState query, long startNanos, long timeoutNanos, Consumer<ArcReply> callback) {}
+
+    private final class ClientAttempt implements PartitionAccess, ReadAttempt.Listener {
+        private final PendingRead read;
+        private final int attemptIndex;
+        private final long startNanos = getNanos();
+        private final long commitPauseId = random.nextLong();
+        private final Map<Long, Scanned> scannedPartitions = new HashMap<>();
+        private final Set<PartitionInterval> emptyIntervals = new HashSet<>();
+        /** The partitions whose contact a seal would not save. */
+        private final Set<Long> neededPartitionIds = new HashSet<>();
+
+        private long topologyEpoch = context.table().getEpoch();
+
+        /** {@code scan} authorizes the validation, which goes to the {@code reader} that may hold the commit pause. */
+        private record Scanned(Scan scan, PartitionCall.Reader reader) {}
+
+        ClientAttempt(PendingRead read, int attemptIndex) {
+            this.read = read;
+            this.attemptIndex = attemptIndex;
+        }
+
+        void start() {
+            List<Arc> partitions =
+                    context.table().findCovering(Interval.ofSubtree(read.plan().root()));
+            if (partitions == null) {
+                delegateRead();
+            } else {
+                new ReadAttempt(this, MAX_RESULT_BYTES, this).start(read.plan().scans(), partitions, attemptIndex == 0);
+            }
+        }
+
+        @Override
+        public void scanPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
+            PartitionCall.Reader reader = isIdle(partition)
+                    ? PartitionCall.Reader.BEST_OWNER
+                    : attemptIndex == 0 ? PartitionCall.Reader.PREFERRED_LEADER : PartitionCall.Reader.REQUIRED_LEADER;
+            long pauseNanos = reader == PartitionCall.Reader.BEST_OWNER
+                    ? 0
+                    : commitPausePolicy.getPauseNanos(attemptIndex, false);
+            scannedPartitions.put(partition.id(), new Scanned(scans.get(0), reader));
+            callPartition(
+                    partition,
+                    scans,
+                    createStep(PartitionStep.Kind.SCAN, partition, pauseNanos, limit),
+                    reader,
+                    callback);
+        }
+
+        @Override
+        public void readPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
+            scannedPartitions.put(partition.id(), new Scanned(scans.get(0), PartitionCall.Reader.BEST_OWNER));
+            PartitionStep step = createStep(PartitionStep.Kind.READ, partition, 0, limit);
+            callPartition(partition, scans, step, PartitionCall.Reader.BEST_OWNER, callback);
+        }
+
+        @Override
+        public void readVersion(Arc partition, Consumer<Response> callback) {
+            Scanned scanned = Objects.requireNonNull(scannedPartitions.get(partition.id()));
+            PartitionStep step = createStep(PartitionStep.Kind.VALIDATE, partition, 0, ScanLimit.FULL_REPLY);
+            callPartition(partition, List.of(scanned.scan()), step, scanned.reader(), callback);
+        }
+
+        @Override
+        public boolean isSlow(Arc partition) {
+            Peer leader = context.table().findMemberPeer(context.table().getRoute(partition).leader);
+            return leader != null && (leader.isStalled() || leader.isSilent()) && !isIdle(partition);
+        }
+
+        @Override
+        public boolean wasEmpty(PartitionInterval key) {
+            return read.query().emptyIntervals.contains(key);
+        }
+
+        @Override
+        public void recordScan(Arc partition, PartitionInterval key, boolean isEmpty) {
+            if (isEmpty) {
+                emptyIntervals.add(key);
+            }
+            if (!isEmpty || partition.extent().contains(read.plan().root())) {
+                neededPartitionIds.add(partition.id());
+            }
+        }
+
+        @Override
+        public void onSnapshot(List<ScanResult> results, List<String> nodes) {
+            commitPausePolicy.recordAttempt(getNanos() - startNanos);
+            read.query().emptyIntervals = emptyIntervals;
+            read.query().policy.recordSnapshot(scannedPartitions.size() - neededPartitionIds.size(), getNanos());
+            completeRead(new Response.ReadResult(topologyEpoch, 0, nodes, results));
+        }
+
+        @Override
+        public void onConflict() {
+            commitPausePolicy.recordAttempt(getNanos() - startNanos);
+            if (attemptIndex + 1 == MAX_ATTEMPTS) {
+                read.query().policy.recordFailure(getNanos());
+            }
+            repeatAttempt();
+        }
+
+        @Override
+        public void onRefusal(Response.ErrorResponse errorResponse) {
+            if (errorResponse.code() == ErrorCode.STALE_EPOCH) {
+                repeatAttempt();
+                return;
+            }
+            read.query().policy.recordFailure(getNanos());
+            if (getRemainingNanos() > 0) {
+                delegateRead();
+            } else {
+                completeRead(errorResponse);
+            }
+        }
+
+        private void repeatAttempt() {
+            if (attemptIndex + 1 < MAX_ATTEMPTS) {
+                new ClientAttempt(read, attemptIndex + 1).start();
+            } else {
+                delegateRead();
+            }
+        }
+
+        private void delegateRead() {
+            read.query().policy.endRead();
+            context.dispatcher().start(new ReadCall(context, read.plan(), getRemainingNanos(), read.callback()));
+        }
+
+        private void completeRead(Response response) {
+            read.query().policy.endRead();
+            read.callback()
+                    .accept(new ArcReply(
+                            context.table().getContaining(read.plan().root()), response, List.of()));
+        }
+
+        private long getRemainingNanos() {
+            return Math.max(0, read.timeoutNanos() - (getNanos() - read.startNanos()));
+        }
+
+        private PartitionStep createStep(PartitionStep.Kind kind, Arc partition, long pauseNanos, ScanLimit limit) {
+            return new PartitionStep(kind, partition.splitEpoch(), commitPauseId, pauseNanos, limit.maxBytes());
+        }
+
+        private void callPartition(
+                Arc partition,
+                List<Scan> scans,
+                PartitionStep step,
+                PartitionCall.Reader reader,
+                Consumer<Response> callback) {
+            long timeoutNanos = Math.min(getRemainingNanos(), STEP_TIMEOUT_NANOS);
+            context.dispatcher()
+                    .start(new PartitionCall(
+                            context,
+                            read.plan(),
+                            partition,
+                            scans,
+                            step,
+                            reader,
+                            timeoutNanos,
+                            reply -> callback.accept(convertReply(partition, reply))));
+        }
+
+        private Response convertReply(Arc partition, ArcReply reply) {
+            if (!(reply.response() instanceof Response.ReadResult result)) {
+                return reply.response();
+            }
+            PartitionStep.State state = Objects.requireNonNull(result.partitionState());
+            recordVersion(partition, state.lastVersion());
+            topologyEpoch = Math.max(topologyEpoch, result.topologyEpoch());
+            return new Response.PartitionResult(
+                    state.lastVersion(),
+                    Router.mergeNodes(result.nodes(), reply.contactedNodes()),
+                    result.results(),
+                    state.leaderHint());
+        }
+    }
+}
