@@ -24,7 +24,7 @@ final class HotRootDetector {
     private static final long STATISTICS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long MIN_HOT_NANOS = TimeUnit.SECONDS.toNanos(10);
-    /** How many writes an unsplit root must receive while it is hot. */
+    /** How many writes a hot root must receive before its first split, unless it overloads one of its nodes. */
     private static final double MIN_HOT_WRITE_COUNT = 50_000;
     /** Longer than the time after a split in which the partitions have no measured rate. */
     private static final long HOT_PERIOD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -89,12 +89,10 @@ final class HotRootDetector {
         sampled.rootWritesPerSecond = report.writesPerSecond()
                 * hottest.getValue()
                 / statistics.positions().size();
-        HotPeriod period = recordRate(summary, root, sampled.rootWritesPerSecond, 1);
+        HotPeriod period =
+                recordRate(summary, root, sampled.rootWritesPerSecond, 1, summary.hasOverloadedOwner(report.getArc()));
         WritePattern pattern = sampled.addStatistics(statistics);
-        if (pattern != null
-                && period != null
-                && period.hotNanos >= MIN_HOT_NANOS
-                && period.writeCount >= MIN_HOT_WRITE_COUNT) {
+        if (pattern != null && period != null && period.justifiesSplit()) {
             submitProposal(pattern.proposeSpreading(root, summary.spreadCount, summary.spreadCount));
         }
     }
@@ -102,7 +100,7 @@ final class HotRootDetector {
     private void samplePartitions(
             LoadSummary summary, Position root, List<ArcReport> partitions, Set<Long> sampledIds) {
         double rootRate = LoadSummary.sumWrites(partitions);
-        HotPeriod period = recordRate(summary, root, rootRate, partitions.size());
+        HotPeriod period = recordRate(summary, root, rootRate, partitions.size(), false);
         double partitionLimit = BASE_PARTITION_LIMIT
                 + PARTITIONS_PER_SIZE_LIMIT * summary.sizeLimit.computeFillRatio(LoadSummary.sumUsage(partitions));
         boolean canSpread = period != null
@@ -129,12 +127,12 @@ final class HotRootDetector {
 
     /** Returns the current hot period of {@code root}, or null if it is not hot now or cannot be spread. */
     private @Nullable HotPeriod recordRate(
-            LoadSummary summary, Position root, double writesPerSecond, int partitionCount) {
+            LoadSummary summary, Position root, double writesPerSecond, int partitionCount, boolean isNodeOverloaded) {
         if (writesPerSecond < summary.hotWritesPerSecond || summary.spreadCount == 1) {
             return null;
         }
         HotPeriod period = hotPeriods.computeIfAbsent(root, _ -> new HotPeriod(scheduler.getNanos()));
-        period.extendTo(scheduler.getNanos(), writesPerSecond, partitionCount);
+        period.extendTo(scheduler.getNanos(), writesPerSecond, partitionCount, isNodeOverloaded);
         return period;
     }
 
@@ -193,6 +191,7 @@ final class HotRootDetector {
     private static final class HotPeriod {
         private long lastNanos;
         private long hotNanos;
+        private long overloadNanos;
         private double writeCount;
         private int partitionCount;
         /** When {@link #partitionCount} last changed. */
@@ -202,10 +201,15 @@ final class HotRootDetector {
             lastNanos = startNanos;
         }
 
-        void extendTo(long nowNanos, double writesPerSecond, int newPartitionCount) {
+        boolean justifiesSplit() {
+            return overloadNanos >= MIN_HOT_NANOS || (hotNanos >= MIN_HOT_NANOS && writeCount >= MIN_HOT_WRITE_COUNT);
+        }
+
+        void extendTo(long nowNanos, double writesPerSecond, int newPartitionCount, boolean isNodeOverloaded) {
             long elapsedNanos = Math.min(nowNanos - lastNanos, RootSplitter.INTERVAL_NANOS * 3 / 2);
             lastNanos = nowNanos;
             hotNanos += elapsedNanos;
+            overloadNanos += isNodeOverloaded ? elapsedNanos : 0;
             writeCount += writesPerSecond * elapsedNanos / 1e9;
             if (partitionCount != newPartitionCount) {
                 partitionCount = newPartitionCount;

@@ -8,6 +8,7 @@ import io.arcstore.model.Usage;
 import io.arcstore.model.planner.HashRanges;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +25,10 @@ public final class LoadSummary {
     private static final double MIN_HOT_WRITES_PER_SECOND = 100;
     /** A root is hot from this fraction of the writes that a mean node applies. */
     private static final double HOT_NODE_FRACTION = 0.75;
+
+    // A node is overloaded from this many applied writes per second, if that is also this multiple of a mean node's.
+    private static final double MIN_OVERLOAD_WRITES_PER_SECOND = 500;
+    private static final double OVERLOAD_NODE_RATIO = 1.4;
 
     private static final double MIN_EXCESS_BYTES = 64 << 10;
     private static final double MIN_EXCESS_FRACTION = 0.1;
@@ -42,12 +47,15 @@ public final class LoadSummary {
     final List<ArcReport> densestArcs;
 
     private final double bytesPerWidth;
+    private final double overloadWritesPerSecond;
+    private final Map<String, Double> writesPerSecondByNode = new HashMap<>();
 
     public LoadSummary(Topology topology, List<ArcReport> reports) {
         rootDepths = topology.getSettings().rootDepths();
         List<ArcReport> wholeArcs = new ArrayList<>();
         for (ArcReport report : reports) {
             Arc arc = report.getArc();
+            arc.owners().forEach(nodeId -> writesPerSecondByNode.merge(nodeId, report.writesPerSecond(), Double::sum));
             if (arc.id() != Arc.CONTROLLER_ID
                     && arc.splitEpoch() == topology.getPlacement(arc.id()).arc().splitEpoch()) {
                 HashRanges.findBoundaryInsideRoot(arc.extent())
@@ -60,8 +68,10 @@ public final class LoadSummary {
         double disjointGroupCount = (double) topology.getCluster().members().size()
                 / topology.getSettings().replicationFactor();
         spreadCount = Math.clamp((int) disjointGroupCount, 1, MAX_SPREAD_COUNT);
-        hotWritesPerSecond =
-                Math.max(MIN_HOT_WRITES_PER_SECOND, HOT_NODE_FRACTION * sumWrites(reports) / disjointGroupCount);
+        double meanNodeWritesPerSecond = sumWrites(reports) / disjointGroupCount;
+        hotWritesPerSecond = Math.max(MIN_HOT_WRITES_PER_SECOND, HOT_NODE_FRACTION * meanNodeWritesPerSecond);
+        overloadWritesPerSecond =
+                Math.max(MIN_OVERLOAD_WRITES_PER_SECOND, OVERLOAD_NODE_RATIO * meanNodeWritesPerSecond);
 
         Usage total = sumUsage(wholeArcs);
         double totalWidth =
@@ -79,6 +89,11 @@ public final class LoadSummary {
 
     static Usage sumUsage(List<ArcReport> reports) {
         return reports.stream().map(ArcReport::getUsage).reduce(Usage.ZERO, Usage::add);
+    }
+
+    boolean hasOverloadedOwner(Arc arc) {
+        return arc.owners().stream()
+                .anyMatch(nodeId -> writesPerSecondByNode.getOrDefault(nodeId, 0.0) >= overloadWritesPerSecond);
     }
 
     /** Small roots are spread evenly by their hashes, so these bytes belong to large ones. */

@@ -84,6 +84,22 @@ class GiantRootTest {
     }
 
     @Test
+    void rootThatOverloadsItsNodesSplitsLongBeforeFiftyThousandWrites() {
+        sendWrites(() -> ORDERS + "/" + nextId++, 1, 700, 25);
+
+        assertThat(listPartitions())
+                .filteredOn(arc -> arc.extent().stripe() != null)
+                .hasSize(4);
+    }
+
+    @Test
+    void hotRootOnLightlyLoadedNodesDoesNotSplitEarly() {
+        sendWrites(() -> ORDERS + "/" + nextId++, 1, STEADY_WRITES_PER_SECOND, 40);
+
+        assertThat(listPartitions()).hasSize(1);
+    }
+
+    @Test
     void oneHotDocumentIsRankedButNeverSplit() {
         writeBatches(() -> ORDERS + "/" + nextId++, 1);
 
