@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param splitEpoch identifies the extent of the partition, whose boundaries a client may not know. Any other extent refuses the
  *     read with STALE_EPOCH.
  * @param commitPauseNanos for {@link Kind#SCAN}, how long a leader then commits nothing on behalf of {@code commitPauseId}, or 0
+ * @param rank the same in all steps of a read, and higher for later reads. It decides only which reads share a commit pause.
  * @param maxBytes results above this size are refused with TOO_LARGE
  */
-public record PartitionStep(Kind kind, long splitEpoch, long commitPauseId, long commitPauseNanos, long maxBytes) {
+public record PartitionStep(
+        Kind kind, long splitEpoch, long commitPauseId, long commitPauseNanos, long rank, long maxBytes) {
     public static final int FORMAT_VERSION = 5;
 
     /** A node shortens a longer commit pause to this. */

@@ -60,6 +60,10 @@ final class Dispatcher {
         return scheduler.getNanos() - originNanos;
     }
 
+    long getWallClockMillis() {
+        return scheduler.getWallClockMillis();
+    }
+
     void start(Call call) {
         start(call, call.startNanos);
     }

@@ -63,6 +63,13 @@ final class OwnerRanking {
                 > CLEARLY_BETTER_RATIO * otherPeer.readScore.getValue(nowNanos) + HEDGING_MARGIN;
     }
 
+    /** Returns whether a request that only {@code peer} can serve is likely to be late. */
+    static boolean isOftenLate(Peer peer, long nowNanos) {
+        return peer.isStalled()
+                || peer.isSilent()
+                || Math.max(peer.readScore.getValue(nowNanos), peer.probeScore.getValue(nowNanos)) > LEAVING_MARGIN;
+    }
+
     private static double getReturningMargin(Route route) {
         return RETURNING_MARGIN_STEP * (1 + Math.floorMod(route.arc.id() * 31 / 7, RETURNING_STEP_COUNT));
     }

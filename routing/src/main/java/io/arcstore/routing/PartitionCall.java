@@ -12,36 +12,31 @@ import org.jspecify.annotations.Nullable;
 
 /** One {@link PartitionStep} of a client. It ends with STALE_EPOCH once the partition is known to have been split. */
 final class PartitionCall extends ReadCall {
-    private static final long REQUIRED_LEADER_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    // While a partition is written, a follower's scan rarely validates, and a leader's may wait for an earlier commit
+    // pause.
+    private static final long LEADER_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+    private static final long MAX_LEADER_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
     private final Arc partition;
     private final Request.Read read;
     private final PartitionStep step;
-    private final Reader reader;
+    private final boolean needsLeader;
 
-    /** Which owner gets the first attempt. Only the leader can pause commits, and end that pause. */
-    enum Reader {
-        BEST_OWNER,
-        /** Unless it is silent. A silent leader commits nothing, so a follower's result may validate without a pause. */
-        PREFERRED_LEADER,
-        /** Unless it is down. It is hedged late, since a follower's result has already failed to validate. */
-        REQUIRED_LEADER
-    }
-
+    /** With {@code needsLeader} it calls the leader, which alone can pause commits, and otherwise the best owner. */
     PartitionCall(
             RouterContext context,
             ReadPlan plan,
             Arc partition,
             List<Scan> scans,
             PartitionStep step,
-            Reader reader,
+            boolean needsLeader,
             long timeoutNanos,
             Consumer<ArcReply> callback) {
         super(context, plan, timeoutNanos, callback);
         this.partition = partition;
         this.read = new Request.Read(partition.id(), partition.getEpoch(), plan.root(), scans, step);
         this.step = step;
-        this.reader = reader;
+        this.needsLeader = needsLeader;
     }
 
     @Override
@@ -66,13 +61,16 @@ final class PartitionCall extends ReadCall {
     @Override
     @Nullable
     Peer findPreferredReader(Route route) {
-        Peer leader = reader == Reader.BEST_OWNER ? null : context.table().findMemberPeer(route.leader);
-        return leader == null || (reader == Reader.PREFERRED_LEADER && leader.isSilent()) ? null : leader;
+        Peer leader = needsLeader ? context.table().findMemberPeer(route.leader) : null;
+        boolean isUnreachable = leader != null
+                && leader.isSilent()
+                && !leader.hasBecomeSilentAfter(dispatcher.getNanos() - MAX_LEADER_SILENCE_NANOS);
+        return isUnreachable ? null : leader;
     }
 
     @Override
     long getMinHedgeDelayNanos(Route route) {
-        return reader == Reader.REQUIRED_LEADER ? REQUIRED_LEADER_HEDGE_DELAY_NANOS : 0;
+        return needsLeader ? LEADER_HEDGE_DELAY_NANOS : 0;
     }
 
     @Override

@@ -37,7 +37,10 @@ final class SplitRootReader {
     private static final long STEP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A partition whose version has not changed for this long is scanned on any owner, without a commit pause. */
-    private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Reads that start in one such interval share their commit pauses. Clock skew only makes pauses or waits longer. */
+    private static final long RANK_INTERVAL_MILLIS = 4;
 
     private final RouterContext context;
     private final RandomGenerator random;
@@ -102,6 +105,7 @@ final class SplitRootReader {
         private final int attemptIndex;
         private final long startNanos = getNanos();
         private final long commitPauseId = random.nextLong();
+        private final long rank = context.dispatcher().getWallClockMillis() / RANK_INTERVAL_MILLIS;
         private final Map<Long, Scanned> scannedPartitions = new HashMap<>();
         private final Set<PartitionInterval> emptyIntervals = new HashSet<>();
         /** The partitions whose contact a seal would not save. */
@@ -109,8 +113,10 @@ final class SplitRootReader {
 
         private long topologyEpoch = context.table().getEpoch();
 
-        /** {@code scan} authorizes the validation, which goes to the {@code reader} that may hold the commit pause. */
-        private record Scanned(Scan scan, PartitionCall.Reader reader) {}
+        private boolean hasSlowPartition;
+
+        /** {@code scan} authorizes the validation. */
+        private record Scanned(Scan scan, boolean isPaused) {}
 
         ClientAttempt(PendingRead read, int attemptIndex) {
             this.read = read;
@@ -129,39 +135,34 @@ final class SplitRootReader {
 
         @Override
         public void scanPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
-            PartitionCall.Reader reader = isIdle(partition)
-                    ? PartitionCall.Reader.BEST_OWNER
-                    : attemptIndex == 0 ? PartitionCall.Reader.PREFERRED_LEADER : PartitionCall.Reader.REQUIRED_LEADER;
-            long pauseNanos = reader == PartitionCall.Reader.BEST_OWNER
-                    ? 0
-                    : commitPausePolicy.getPauseNanos(attemptIndex, false);
-            scannedPartitions.put(partition.id(), new Scanned(scans.get(0), reader));
-            callPartition(
-                    partition,
-                    scans,
-                    createStep(PartitionStep.Kind.SCAN, partition, pauseNanos, limit),
-                    reader,
-                    callback);
+            boolean isPaused = !isIdle(partition);
+            long pauseNanos = isPaused ? commitPausePolicy.getPauseNanos(attemptIndex, false) : 0;
+            if (isSlow(partition)) {
+                hasSlowPartition = true;
+                pauseNanos = PartitionStep.MAX_COMMIT_PAUSE_NANOS;
+            }
+            scannedPartitions.put(partition.id(), new Scanned(scans.get(0), isPaused));
+            PartitionStep step = createStep(PartitionStep.Kind.SCAN, partition, pauseNanos, limit);
+            callPartition(partition, scans, step, isPaused, callback);
         }
 
         @Override
         public void readPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
-            scannedPartitions.put(partition.id(), new Scanned(scans.get(0), PartitionCall.Reader.BEST_OWNER));
-            PartitionStep step = createStep(PartitionStep.Kind.READ, partition, 0, limit);
-            callPartition(partition, scans, step, PartitionCall.Reader.BEST_OWNER, callback);
+            scannedPartitions.put(partition.id(), new Scanned(scans.get(0), false));
+            callPartition(partition, scans, createStep(PartitionStep.Kind.READ, partition, 0, limit), false, callback);
         }
 
         @Override
         public void readVersion(Arc partition, Consumer<Response> callback) {
             Scanned scanned = Objects.requireNonNull(scannedPartitions.get(partition.id()));
             PartitionStep step = createStep(PartitionStep.Kind.VALIDATE, partition, 0, ScanLimit.FULL_REPLY);
-            callPartition(partition, List.of(scanned.scan()), step, scanned.reader(), callback);
+            callPartition(partition, List.of(scanned.scan()), step, scanned.isPaused(), callback);
         }
 
         @Override
         public boolean isSlow(Arc partition) {
             Peer leader = context.table().findMemberPeer(context.table().getRoute(partition).leader);
-            return leader != null && (leader.isStalled() || leader.isSilent()) && !isIdle(partition);
+            return leader != null && !isIdle(partition) && OwnerRanking.isOftenLate(leader, getNanos());
         }
 
         @Override
@@ -181,7 +182,7 @@ final class SplitRootReader {
 
         @Override
         public void onSnapshot(List<ScanResult> results, List<String> nodes) {
-            commitPausePolicy.recordAttempt(getNanos() - startNanos);
+            recordDuration();
             read.query().emptyIntervals = emptyIntervals;
             read.query().policy.recordSnapshot(scannedPartitions.size() - neededPartitionIds.size(), getNanos());
             completeRead(new Response.ReadResult(topologyEpoch, 0, nodes, results));
@@ -189,7 +190,7 @@ final class SplitRootReader {
 
         @Override
         public void onConflict() {
-            commitPausePolicy.recordAttempt(getNanos() - startNanos);
+            recordDuration();
             if (attemptIndex + 1 == MAX_ATTEMPTS) {
                 read.query().policy.recordFailure(getNanos());
             }
@@ -207,6 +208,13 @@ final class SplitRootReader {
                 delegateRead();
             } else {
                 completeRead(errorResponse);
+            }
+        }
+
+        /** One slow leader must not lengthen the commit pauses of the other partitions. */
+        private void recordDuration() {
+            if (!hasSlowPartition) {
+                commitPausePolicy.recordAttempt(getNanos() - startNanos);
             }
         }
 
@@ -235,15 +243,11 @@ final class SplitRootReader {
         }
 
         private PartitionStep createStep(PartitionStep.Kind kind, Arc partition, long pauseNanos, ScanLimit limit) {
-            return new PartitionStep(kind, partition.splitEpoch(), commitPauseId, pauseNanos, limit.maxBytes());
+            return new PartitionStep(kind, partition.splitEpoch(), commitPauseId, pauseNanos, rank, limit.maxBytes());
         }
 
         private void callPartition(
-                Arc partition,
-                List<Scan> scans,
-                PartitionStep step,
-                PartitionCall.Reader reader,
-                Consumer<Response> callback) {
+                Arc partition, List<Scan> scans, PartitionStep step, boolean needsLeader, Consumer<Response> callback) {
             long timeoutNanos = Math.min(getRemainingNanos(), STEP_TIMEOUT_NANOS);
             context.dispatcher()
                     .start(new PartitionCall(
@@ -252,7 +256,7 @@ final class SplitRootReader {
                             partition,
                             scans,
                             step,
-                            reader,
+                            needsLeader,
                             timeoutNanos,
                             reply -> callback.accept(convertReply(partition, reply))));
         }

@@ -87,7 +87,7 @@ final class PartitionReader {
                     isScan ? Math.clamp(step.commitPauseNanos(), 0, PartitionStep.MAX_COMMIT_PAUSE_NANOS) : 0,
                     ScanLimit.FULL_REPLY.stopBytes(),
                     Math.clamp(step.maxBytes(), 0, ScanLimit.FULL_REPLY.maxBytes()));
-            new ClientRead(replica, partitionRead, tentativeRead, channel, responder).start(isScan);
+            new ClientRead(replica, partitionRead, step.rank(), tentativeRead, channel, responder).start(isScan);
         }
     }
 
@@ -101,16 +101,24 @@ final class PartitionReader {
     }
 
     private final class ClientRead extends PendingRead {
+        private final long rank;
         private final Request.@Nullable TentativeRead tentativeRead;
 
         ClientRead(
                 ArcReplica replica,
                 ReadPartition read,
+                long rank,
                 Request.@Nullable TentativeRead tentativeRead,
                 ReplyChannel channel,
                 Consumer<Response> responder) {
             super(replica, read, read.root().getRootHash(), channel, responder);
+            this.rank = rank;
             this.tentativeRead = tentativeRead;
+        }
+
+        @Override
+        long getRank() {
+            return rank;
         }
 
         @Override
@@ -183,13 +191,13 @@ final class PartitionReader {
             if (!isCurrent(machine)) {
                 onFailed(ErrorCode.STALE_EPOCH, "has split");
             } else if (read.commitPauseNanos() > 0 && replica.getRaft().isEstablishedLeader()) {
-                commitPauses.acquire(replica, read.commitPauseId(), read.commitPauseNanos());
-                if (replica.isApplied()) {
-                    runScans(machine);
-                } else {
-                    replica.await(
-                            replica::isApplied, context.getNanos() + read.commitPauseNanos(), () -> runScans(machine));
-                }
+                commitPauses.acquire(
+                        replica,
+                        new CommitPauses.Reader(
+                                read.commitPauseId(),
+                                read.commitPauseNanos(),
+                                getRank(),
+                                () -> scanWhenApplied(machine)));
             } else {
                 runScans(machine);
                 commitPauses.release(read.arcId(), read.commitPauseId());
@@ -200,6 +208,20 @@ final class PartitionReader {
         protected void onFailed(ErrorCode code, String reason) {
             commitPauses.release(read.arcId(), read.commitPauseId());
             responder.accept(errorResponses.createWithReason(read.arcId(), read.root(), code, reason));
+        }
+
+        long getRank() {
+            return CommitPauses.LOWEST_RANK;
+        }
+
+        private void scanWhenApplied(ArcStateMachine machine) {
+            ArcReplica replica = getReplica();
+            if (replica.isApplied()) {
+                runScans(machine);
+            } else {
+                replica.await(
+                        replica::isApplied, context.getNanos() + read.commitPauseNanos(), () -> runScans(machine));
+            }
         }
 
         /** The scans may see a later state than {@code lastVersion}, but then the coordinator's validation fails. */

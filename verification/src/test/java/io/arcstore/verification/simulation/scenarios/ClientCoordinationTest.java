@@ -124,6 +124,7 @@ class ClientCoordinationTest extends Scenario {
         holdMessages(envelope ->
                 envelope.senderId().equals(nodeId) && envelope.receiverId().equals(client.getId()));
         client.read(PAGE).awaitValue();
+        readUntilIdle();
         List<Envelope> steps = recordMessages(envelope -> findStep(envelope) != null);
 
         assertThat(awaitValues(client.read(PAGE))).containsExactly(OLD_VALUE, OLD_VALUE);
@@ -143,7 +144,7 @@ class ClientCoordinationTest extends Scenario {
     @Test
     void commitPauseOfAReaderThatNeverValidatesIsBounded() {
         createPartitions();
-        assertThat(requestCommitPause(BILLING)).isInstanceOf(Response.ReadResult.class);
+        assertThat(sendStep(Kind.SCAN, 1).awaitValue()).isInstanceOf(Response.ReadResult.class);
         long startNanos = getNanos();
 
         client.put(BILLING, NEW_VALUE).awaitValue();
@@ -155,8 +156,40 @@ class ClientCoordinationTest extends Scenario {
     }
 
     @Test
+    void laterReaderWaitsForADelayedWriteAndAnEarlierOneDoesNot() {
+        createPartitions();
+        long oldVersion = awaitVersion(sendStep(Kind.SCAN, 2));
+        Reply<Long> write = client.put(BILLING, NEW_VALUE);
+        cluster.runFor(10 * MILLISECOND);
+
+        Reply<Response> laterScan = sendStep(Kind.SCAN, 3);
+        assertThat(awaitVersion(sendStep(Kind.SCAN, 1))).isEqualTo(oldVersion);
+        assertThat(awaitVersion(sendStep(Kind.VALIDATE, 1))).isEqualTo(oldVersion);
+        assertThat(write.isDone() || laterScan.isDone()).isFalse();
+        assertThat(awaitVersion(sendStep(Kind.VALIDATE, 2))).isEqualTo(oldVersion);
+
+        assertThat(awaitVersion(laterScan)).isEqualTo(write.awaitValue());
+    }
+
+    @Test
+    void slowLeaderDoesNotExtendTheCommitPausesOfOtherPartitions() {
+        createPartitions();
+        MessageHold replies = holdMessages(envelope ->
+                envelope.senderId().equals("n1") && envelope.receiverId().equals(client.getId()));
+        client.get(BILLING).awaitValue();
+        List<Envelope> scans = recordMessages(envelope -> isStep(envelope, Kind.SCAN));
+
+        Reply<Page> read = client.read(PAGE);
+        cluster.runFor(20 * MILLISECOND);
+        assertThat(scans).extracting(Envelope::receiverId).containsExactly("n1");
+        replies.release();
+
+        assertThat(awaitValues(read)).containsExactly(OLD_VALUE, OLD_VALUE);
+    }
+
+    @Test
     void clientCannotPauseTheArcOfAnUnsplitRoot() {
-        assertThat(requestCommitPause(BILLING))
+        assertThat(sendStep(Kind.SCAN, 1).awaitValue())
                 .isInstanceOfSatisfying(
                         Response.ErrorResponse.class,
                         refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
@@ -179,14 +212,20 @@ class ClientCoordinationTest extends Scenario {
         client.read(PAGE).awaitValue();
     }
 
-    private Response requestCommitPause(String coordinate) {
-        Arc arc = inspector.getArc(coordinate);
-        Scan scan = new Scan(Interval.ofDocument(inspector.getPosition(coordinate)), false, 1, Integer.MAX_VALUE);
-        PartitionStep step = new PartitionStep(Kind.SCAN, arc.splitEpoch(), 1, Long.MAX_VALUE, Long.MAX_VALUE);
+    /** Sends a step for the billing to its leader, with the longest commit pause. {@code rank} also identifies that pause. */
+    private Reply<Response> sendStep(Kind kind, long rank) {
+        Arc arc = inspector.getArc(BILLING);
+        Scan scan = new Scan(Interval.ofDocument(inspector.getPosition(BILLING)), false, 1, Integer.MAX_VALUE);
+        PartitionStep step = new PartitionStep(kind, arc.splitEpoch(), rank, Long.MAX_VALUE, rank, Long.MAX_VALUE);
         return operator.callNode(
-                        "n1",
-                        new Request.Read(arc.id(), arc.getEpoch(), inspector.getPosition(ROOT), List.of(scan), step))
-                .awaitValue();
+                "n1", new Request.Read(arc.id(), arc.getEpoch(), inspector.getPosition(ROOT), List.of(scan), step));
+    }
+
+    private static long awaitVersion(Reply<Response> reply) {
+        return Objects.requireNonNull(reply.awaitValue()
+                        .requireType(Response.ReadResult.class)
+                        .partitionState())
+                .lastVersion();
     }
 
     private List<Envelope> recordMessages(Predicate<Envelope> filter) {
