@@ -33,6 +33,7 @@ class ReadCall extends ArcCall {
     private @Nullable ProbeCall probes;
     private long confirmationDeadlineNanos;
     private boolean isCrossArc;
+    private boolean wasEnclosed;
     private boolean isOrdinary;
 
     private record Candidate(Peer reader, Arc arc, Response.TentativeResult tentative) {}
@@ -57,6 +58,11 @@ class ReadCall extends ArcCall {
     @Override
     @Nullable
     Request prepareAttempt(Arc arc, Route route, Peer reader, long nowNanos) {
+        if (isCrossArc && wasEnclosed) {
+            // The root has just been split. The router starts the read again, and may coordinate it itself.
+            return null;
+        }
+        wasEnclosed = !isCrossArc;
         Request.Read read = createRequest(arc);
         if (isOrdinary
                 || isCrossArc

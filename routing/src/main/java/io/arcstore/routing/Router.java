@@ -335,12 +335,17 @@ public final class Router {
             onSuccess.accept(new Page(table.getEpoch(), List.of(), plan.createResults(List.of())));
             return;
         }
+        long startNanos = dispatcher.getNanos();
         Consumer<ArcReply> callback = reply -> {
             if (reply.response() instanceof Response.ReadResult result) {
                 onSuccess.accept(new Page(
                         result.topologyEpoch(),
                         mergeNodes(result.nodes(), reply.contactedNodes()),
                         plan.createResults(result.results())));
+            } else if (reply.response() instanceof Response.ErrorResponse error
+                    && error.code() == ErrorCode.STALE_EPOCH) {
+                long remainingNanos = Math.max(0, timeoutNanos - (dispatcher.getNanos() - startNanos));
+                startRead(plan, remainingNanos, onSuccess, onFailure);
             } else {
                 onFailure.accept(createFailure(reply.response()));
             }

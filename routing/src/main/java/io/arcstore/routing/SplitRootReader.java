@@ -28,7 +28,7 @@ import java.util.random.RandomGenerator;
  */
 final class SplitRootReader {
     private static final long MAX_RESULT_BYTES = 1 << 20;
-    private static final int MAX_ATTEMPTS = 2;
+    private static final int MAX_ATTEMPTS = 3;
 
     /** Beyond this, the state of the least recently used query is dropped. */
     private static final int MAX_QUERIES = 256;
