@@ -2,8 +2,6 @@ package io.arcstore.protocol;
 
 import io.arcstore.model.Limits;
 import io.arcstore.model.StoredDocument;
-import io.arcstore.protocol.wire.EncodedList;
-import java.util.List;
 
 /**
  * The bytes that the scans of one read share, as counted by {@link #getReplyBytes}.
@@ -24,19 +22,6 @@ public record ScanLimit(long stopBytes, long maxBytes) {
     /** Returns a limit that refuses nothing. */
     public static ScanLimit stopAfter(long stopBytes) {
         return new ScanLimit(stopBytes, stopBytes + MAX_DOCUMENT_REPLY_BYTES);
-    }
-
-    /** Returns how much of a limit {@code results} take. */
-    public static long sumReplyBytes(List<ScanResult> results) {
-        long byteCount = 0;
-        for (ScanResult result : results) {
-            byteCount += result.documents() instanceof EncodedList<StoredDocument> encoded
-                    ? encoded.getEncodedBytes() + (long) encoded.size() * DOCUMENT_OVERHEAD_BYTES
-                    : result.documents().stream()
-                            .mapToLong(ScanLimit::getReplyBytes)
-                            .sum();
-        }
-        return byteCount;
     }
 
     public static long getReplyBytes(StoredDocument document) {

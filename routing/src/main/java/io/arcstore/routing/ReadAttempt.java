@@ -5,6 +5,7 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.wire.ReplyBytes;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -188,7 +189,7 @@ public final class ReadAttempt {
             return;
         }
         nodes.addAll(result.nodes());
-        receivedBytes += ScanLimit.sumReplyBytes(result.results());
+        receivedBytes += ReplyBytes.sumResults(result.results());
         for (int index = 0; index < partitionMergers.size(); index++) {
             ScanMerger merger = partitionMergers.get(index);
             ScanResult scanResult = result.results().get(index);
@@ -226,7 +227,7 @@ public final class ReadAttempt {
         long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
         for (ScanMerger merger : mergers) {
             ScanResult result = merger.createResult(remainingBytes);
-            remainingBytes -= ScanLimit.sumReplyBytes(List.of(result));
+            remainingBytes -= ReplyBytes.sumResults(List.of(result));
             results.add(result);
         }
         listener.onSnapshot(results, List.copyOf(nodes));

@@ -10,7 +10,7 @@ import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.ScanLimit;
+import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.routing.CommitPausePolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -99,7 +99,7 @@ final class ReadCoordinator {
         void sendResponses(List<Reader> readers) {
             remainingCount = readers.size();
             long byteCount =
-                    response instanceof Response.ReadResult result ? ScanLimit.sumReplyBytes(result.results()) : 0;
+                    response instanceof Response.ReadResult result ? ReplyBytes.sumResults(result.results()) : 0;
             for (Reader reader : readers) {
                 if (byteCount <= scanMemory.getSmallBytes()) {
                     sendResponse(reader, response);

@@ -14,6 +14,7 @@ import io.arcstore.node.store.ScanOutcome;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreView;
 import java.util.List;
@@ -66,7 +67,7 @@ public final class ArcScanner {
             createScan(scans, limit, caller, onResults, createRootRead(machine, root, scans))
                     .start(memory.getSmallBytes());
         } else if (limit.maxBytes() < ScanLimit.FULL_REPLY.maxBytes()
-                && ScanLimit.sumReplyBytes(cached) > limit.maxBytes()) {
+                && ReplyBytes.sumResults(cached) > limit.maxBytes()) {
             caller.onTooLarge();
         } else {
             context.counters().increment(Counter.CACHE_HITS);

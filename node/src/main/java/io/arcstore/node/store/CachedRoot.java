@@ -3,8 +3,8 @@ package io.arcstore.node.store;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
-import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +86,7 @@ final class CachedRoot {
         }
         // Overlapping scans repeat documents, and only a read of the store reserves memory for its reply.
         boolean isLarge = (long) scans.size() * packedBytes.length > MAX_REPLY_BYTES
-                && ScanLimit.sumReplyBytes(results) > MAX_REPLY_BYTES;
+                && ReplyBytes.sumResults(results) > MAX_REPLY_BYTES;
         return isLarge ? null : results;
     }
 

@@ -6,9 +6,9 @@ import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.RequestHandler;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.protocol.wire.ResponseFrame;
 import io.arcstore.server.monitoring.ProcessMetrics;
@@ -187,7 +187,7 @@ final class ClientSession implements Session, ReplyChannel {
 
     private static long getResultBytes(Response response) {
         return switch (response) {
-            case Response.ReadResult result -> ScanLimit.sumReplyBytes(result.results());
+            case Response.ReadResult result -> ReplyBytes.sumResults(result.results());
             case Response.TentativeResult tentative -> getResultBytes(tentative.result());
             default -> 0;
         };

@@ -9,9 +9,9 @@ import io.arcstore.node.port.Transport;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
+import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.server.security.NodeCredentials;
 import io.arcstore.server.security.ServerTls;
 import io.netty.bootstrap.Bootstrap;
@@ -257,7 +257,7 @@ final class PeerTransport implements Transport {
         return message instanceof PeerMessage.SnapshotChunk
                 || (message instanceof PeerMessage.CallReply reply
                         && reply.response() instanceof Response.PartitionResult result
-                        && ScanLimit.sumReplyBytes(result.results()) >= MIN_BULK_RESULT_BYTES);
+                        && ReplyBytes.sumResults(result.results()) >= MIN_BULK_RESULT_BYTES);
     }
 
     private static boolean hasBulkMessage(PeerFrame frame) {
