@@ -27,7 +27,8 @@ class SeedSensitivityTest {
                 "DELETE_BY_STALE_TOPOLOGY",
                 "DESTROY_BEFORE_FLUSH",
                 "IGNORE_PROBED_LOG",
-                "IGNORE_READER_LOG"
+                "IGNORE_READER_LOG",
+                "SKIP_CLIENT_VALIDATION"
             })
     void seedFindsThePlantedBug(PlantedBug bug) throws ReflectiveOperationException {
         LongPredicate failsWithBug = new RewritingClassLoader(bug.getChanges())
