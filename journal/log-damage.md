@@ -35,3 +35,8 @@ A recovery stops if the unverified owners are a majority.
 - A log whose end is zeroed looks like an old copy. The restart watermark shows both, but treating them as a loss would stop an arc with two old disks and
   one current one. It counts as a loss only with a replication factor of 1.
 - The entries after a gap are not used. Damage beyond parity to one arc on every owner therefore loses the writes after the last gap.
+
+## Bad sectors
+
+A block that returns EIO is read once more with direct I/O, because the page cache fails a whole folio for one sector. If that fails too, it counts as an invalid block, and the log names the file.
+A flipped last group without a commit block looks like a torn write, but EIO is never one. So two unreadable blocks at the end of the log are reported as a loss.
