@@ -405,8 +405,7 @@ public final class Node implements NodeEndpoint {
     }
 
     private void runPeriodicWork() {
-        context.peers()
-                .measureDelays(context.log().takeMaxSyncNanos(), context.store().isOverCapacity(1));
+        measureDelays();
         sendHeartbeats();
         replicas.runMaintenance();
         if (checkpointer.runMaintenance()) {
@@ -419,6 +418,14 @@ public final class Node implements NodeEndpoint {
         snapshotReceiver.runTimeouts();
         repair.runMaintenance();
         controller.runMaintenance();
+    }
+
+    private void measureDelays() {
+        long maxSyncNanos = context.log().takeMaxSyncNanos();
+        if (context.peers().measureDelays(maxSyncNanos, context.store().isOverCapacity(1))) {
+            replicas.getAll().forEach(ArcReplica::markDirty);
+        }
+        context.counters().add(Counter.SLOW_ROUNDS, context.peers().isSlow(context.nodeId()) ? 1 : 0);
     }
 
     private void sendHeartbeats() {

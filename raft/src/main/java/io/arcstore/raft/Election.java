@@ -258,14 +258,15 @@ final class Election {
     }
 
     /**
-     * Returns how many reachable nodes start an election before this one: the preferred leader, then by voter order. A replica
-     * with an apply backlog comes last.
+     * Returns how many reachable nodes start an election before this one: the preferred leader, then by voter order. Slow nodes
+     * follow the others, and a replica with an apply backlog comes last.
      */
     private int getRank() {
         List<String> nodeIds = new ArrayList<>(replica.getMembership().getNodeIds());
         nodeIds.removeIf(nodeId -> !replica.isReachable(nodeId));
-        nodeIds.sort(Comparator.comparing(
-                nodeId -> !nodeId.equals(replica.getTargetConfiguration().preferredLeader())));
+        nodeIds.sort(Comparator.comparing((String nodeId) -> host.getSpeed(nodeId) == NodeSpeed.SLOW)
+                .thenComparing(nodeId ->
+                        !nodeId.equals(replica.getTargetConfiguration().preferredLeader())));
         int rank = nodeIds.indexOf(replica.self.nodeId());
         return rank < 0 || host.hasApplyBacklog() ? nodeIds.size() : rank;
     }

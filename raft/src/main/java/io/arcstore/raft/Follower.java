@@ -46,10 +46,14 @@ final class Follower {
         long previousLastIndex = log.getLastIndex();
         log.merge(previousIndex, append.entries());
         verifiedIndex = Math.max(verifiedIndex, previousIndex + append.entries().size());
+        boolean isAnnouncement = append.commitIndex() > log.getCommitIndex() && append.commitIndex() <= previousIndex;
         log.commitTo(Math.min(append.commitIndex(), verifiedIndex));
         retainIndex = append.retainIndex();
         if (conflictIndex == 0 && log.getLastIndex() == previousLastIndex) {
-            acknowledge(leaderId);
+            // Nothing waits for the receipt of a commit index.
+            acknowledge(
+                    leaderId,
+                    isAnnouncement && getMatchIndex() == acknowledgedIndex ? Urgency.DEFERRED : Urgency.IMMEDIATE);
         }
     }
 
@@ -64,6 +68,10 @@ final class Follower {
     }
 
     void acknowledge(String leaderId) {
+        acknowledge(leaderId, Urgency.IMMEDIATE);
+    }
+
+    private void acknowledge(String leaderId, Urgency urgency) {
         acknowledgedIndex = getMatchIndex();
         replica.host.send(
                 leaderId,
@@ -72,7 +80,8 @@ final class Follower {
                         replica.self.incarnationId(),
                         acknowledgedIndex,
                         log.getCommitIndex(),
-                        replica.host.hasApplyBacklog()));
+                        replica.host.hasApplyBacklog()),
+                urgency);
     }
 
     private void reject(String leaderId, Append append) {

@@ -144,6 +144,7 @@ final class Leader {
         long retainIndex = getRetainIndex();
         for (Progress progress : followers.values()) {
             progress.sendNewEntries(retainIndex);
+            progress.announceCommit(retainIndex);
         }
         transfer.sendTimeoutIfReady();
     }

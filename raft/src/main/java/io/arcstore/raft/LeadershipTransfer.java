@@ -1,20 +1,29 @@
 package io.arcstore.raft;
 
 import io.arcstore.raft.RaftMessage.TimeoutNow;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands the leadership to the preferred leader, or to any voter when this node is removed or should not lead. Proposals
- * stop until the target holds the whole log, so that it wins at once and no write is left in doubt. A target with an
- * apply backlog is the last choice, and only of a leader that must leave.
+ * Hands the leadership to the preferred leader, to a faster voter when this node is slow, or to any voter when this node is
+ * removed or should not lead. Proposals stop until the target holds the whole log, so that it wins at once and no write is
+ * left in doubt. No step waits for this node's disk. A target with an apply backlog is the last choice, and only of a leader
+ * that must leave.
  */
 final class LeadershipTransfer {
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** Allows for retransmissions and stalls. The writes that wait meanwhile would be slow anyway. */
+    private static final long SLOW_NODE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final RaftNode replica;
+    private final RaftHost host;
     private final Leader leader;
     private @Nullable String targetId;
     private boolean isTimeoutSent;
@@ -23,8 +32,9 @@ final class LeadershipTransfer {
 
     LeadershipTransfer(RaftNode replica, Leader leader) {
         this.replica = replica;
+        this.host = replica.host;
         this.leader = leader;
-        this.deadlineNanos = replica.host.getNanos();
+        this.deadlineNanos = host.getNanos();
     }
 
     boolean isInProgress() {
@@ -33,7 +43,7 @@ final class LeadershipTransfer {
 
     /** Starts or abandons a transfer, and returns whether one is in progress or due. */
     boolean tick() {
-        long nowNanos = replica.host.getNanos();
+        long nowNanos = host.getNanos();
         if (targetId != null) {
             if (nowNanos - deadlineNanos >= 0) {
                 targetId = null;
@@ -45,7 +55,7 @@ final class LeadershipTransfer {
         if (candidateId != null && nowNanos - deadlineNanos >= 0) {
             targetId = candidateId;
             isTimeoutSent = false;
-            deadlineNanos = nowNanos + TIMEOUT_NANOS;
+            deadlineNanos = nowNanos + (replica.isSlow() ? SLOW_NODE_TIMEOUT_NANOS : TIMEOUT_NANOS);
         }
         return candidateId != null;
     }
@@ -58,26 +68,51 @@ final class LeadershipTransfer {
                 && leader.findInstanceAt(targetId, lastIndex) != null) {
             isTimeoutSent = true;
             replica.contactFollower(targetId);
-            replica.host.send(targetId, new TimeoutNow(replica.getTerm()));
+            host.send(targetId, new TimeoutNow(replica.getTerm()));
         }
     }
 
     private @Nullable String findTarget() {
         Membership membership = replica.getMembership();
         String preferredId = replica.getTargetConfiguration().preferredLeader();
-        boolean mustLeave = !replica.host.canLead() || !membership.hasNode(replica.self.nodeId());
-        boolean isPreferredReady = preferredId != null
-                && !preferredId.equals(replica.self.nodeId())
-                && replica.host.getPeerState(preferredId) == PeerState.STABLE;
-        if ((!mustLeave && !isPreferredReady) || !leader.isMembershipCommitted() || membership.isJoint()) {
+        boolean mustLeave = !host.canLead() || !membership.hasNode(replica.self.nodeId());
+        boolean isSlow = replica.isSlow();
+        boolean isPreferredReady =
+                preferredId != null && !preferredId.equals(replica.self.nodeId()) && isStable(preferredId);
+        if (!(mustLeave || isSlow || isPreferredReady) || !leader.isMembershipCommitted() || membership.isJoint()) {
             return null;
         }
-        return membership.voters().stream()
-                .filter(voter -> !voter.equals(replica.self)
-                        && voter.equals(leader.findInstanceAt(voter.nodeId(), replica.log.getCommitIndex())))
-                .map(Voter::nodeId)
-                .filter(nodeId -> mustLeave || (nodeId.equals(preferredId) && !leader.hasApplyBacklog(nodeId)))
-                .min(Comparator.comparing(leader::hasApplyBacklog).thenComparing(nodeId -> !nodeId.equals(preferredId)))
+        List<String> candidateIds = listCurrentFollowers(membership);
+        if (!mustLeave) {
+            candidateIds.removeIf(nodeId -> leader.hasApplyBacklog(nodeId)
+                    || !((isPreferredReady && nodeId.equals(preferredId))
+                            || (isSlow && host.getSpeed(nodeId) == NodeSpeed.NORMAL)));
+        }
+        if (isSlow) {
+            // Spreads the leaderships over equally good targets.
+            Collections.rotate(candidateIds, host.getRandom().nextInt());
+        }
+        return candidateIds.stream()
+                .min(Comparator.comparing(leader::hasApplyBacklog)
+                        .thenComparing(nodeId -> host.getSpeed(nodeId) == NodeSpeed.SLOW)
+                        .thenComparing(nodeId -> !isStable(nodeId))
+                        .thenComparing(nodeId -> !nodeId.equals(preferredId)))
                 .orElse(null);
+    }
+
+    /** Returns the other voters that hold all committed entries. */
+    private List<String> listCurrentFollowers(Membership membership) {
+        List<String> nodeIds = new ArrayList<>();
+        for (Voter voter : membership.voters()) {
+            if (!voter.equals(replica.self)
+                    && voter.equals(leader.findInstanceAt(voter.nodeId(), replica.log.getCommitIndex()))) {
+                nodeIds.add(voter.nodeId());
+            }
+        }
+        return nodeIds;
+    }
+
+    private boolean isStable(String nodeId) {
+        return host.getPeerState(nodeId) == PeerState.STABLE;
     }
 }

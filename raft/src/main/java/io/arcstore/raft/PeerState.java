@@ -2,7 +2,7 @@ package io.arcstore.raft;
 
 /** What a node currently believes about another. A wrong belief costs time, never safety. */
 public enum PeerState {
-    /** Reachable for long enough to be given leaderships. */
+    /** Reachable, and not slow, for long enough to be given the leadership. */
     STABLE,
     REACHABLE,
     UNREACHABLE,

@@ -15,7 +15,10 @@ final class Progress {
     private static final int MAX_APPEND_BYTES = 1 << 20;
     private static final int MAX_UNACKNOWLEDGED_BYTES = 8 << 20;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long COMMIT_ANNOUNCEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long MIN_ANNOUNCEMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Exceeds the time for which the reply to an announcement is {@link Urgency#DEFERRED}. */
+    private static final long ANNOUNCEMENT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final String nodeId;
     private final RaftNode replica;
@@ -29,7 +32,7 @@ final class Progress {
     private long sentCommitIndex;
     private long acknowledgedCommitIndex;
     private boolean hasApplyBacklog;
-    private long lastSendNanos;
+    private long nextAnnouncementNanos;
     private long retryDeadlineNanos;
 
     Progress(String nodeId, RaftNode replica) {
@@ -38,6 +41,7 @@ final class Progress {
         this.log = replica.log;
         // The last entry is usually the first of this term, which the node cannot have yet.
         this.sentIndex = Math.max(log.getBaseIndex(), log.getLastIndex() - 1);
+        this.nextAnnouncementNanos = replica.host.getNanos();
     }
 
     long getIncarnationId() {
@@ -106,10 +110,23 @@ final class Progress {
                 }
                 LogSlice slice = log.getSlice(sentIndex, MAX_APPEND_BYTES);
                 sentIndex += slice.entries().size();
-                send(slice.previousIndex(), slice.entries(), retainIndex);
+                send(slice.previousIndex(), slice.entries(), retainIndex, Urgency.IMMEDIATE);
             } else {
                 return;
             }
+        }
+    }
+
+    /** Sends a commit index that no append has carried, so that the node applies the entries and serves their reads. */
+    void announceCommit(long retainIndex) {
+        if (isProbing || sentCommitIndex >= log.getCommitIndex() || sentIndex < log.getBaseIndex()) {
+            return;
+        }
+        long nowNanos = replica.host.getNanos();
+        if (nowNanos - nextAnnouncementNanos >= 0 && replica.isReachable(nodeId)) {
+            nextAnnouncementNanos = nowNanos + MIN_ANNOUNCEMENT_INTERVAL_NANOS;
+            retryDeadlineNanos = nowNanos + (matchIndex == sentIndex ? ANNOUNCEMENT_RETRY_NANOS : RETRY_NANOS);
+            send(sentIndex, List.of(), retainIndex, Urgency.SOON);
         }
     }
 
@@ -121,12 +138,12 @@ final class Progress {
         }
         retryDeadlineNanos = replica.host.getNanos() + RETRY_NANOS;
         if (replica.isReachable(nodeId)) {
-            send(sentIndex, List.of(), retainIndex);
+            send(sentIndex, List.of(), retainIndex, Urgency.IMMEDIATE);
         }
     }
 
     /**
-     * Repeats what was lost, announces the commit index, and polls for the end of an apply backlog. Returns whether the node
+     * Repeats what was lost, and polls for the end of an apply backlog. Returns whether the node
      * still owes a reply.
      */
     boolean tick(long retainIndex) {
@@ -137,19 +154,14 @@ final class Progress {
         if (isCurrent || !replica.isReachable(nodeId)) {
             return false;
         }
-        long nowNanos = replica.host.getNanos();
-        boolean isAnnouncementDue = !isProbing
-                && sentCommitIndex < log.getCommitIndex()
-                && nowNanos - lastSendNanos >= COMMIT_ANNOUNCEMENT_DELAY_NANOS;
-        if (isAnnouncementDue || nowNanos - retryDeadlineNanos >= 0) {
+        if (replica.host.getNanos() - retryDeadlineNanos >= 0) {
             sendEmptyAppend(retainIndex);
         }
         return true;
     }
 
-    private void send(long previousIndex, List<Entry> entries, long retainIndex) {
+    private void send(long previousIndex, List<Entry> entries, long retainIndex, Urgency urgency) {
         sentCommitIndex = log.getCommitIndex();
-        lastSendNanos = replica.host.getNanos();
         replica.host.send(
                 nodeId,
                 new Append(
@@ -159,7 +171,8 @@ final class Progress {
                         entries,
                         sentCommitIndex,
                         retainIndex,
-                        previousIndex == log.getBaseIndex()));
+                        previousIndex == log.getBaseIndex()),
+                urgency);
     }
 
     private void changeInstanceIfNew(long replyIncarnationId) {

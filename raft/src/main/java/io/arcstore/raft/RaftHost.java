@@ -14,7 +14,14 @@ public interface RaftHost {
 
     PeerState getPeerState(String nodeId);
 
-    void send(String nodeId, RaftMessage message);
+    /** {@code nodeId} may be this node. */
+    NodeSpeed getSpeed(String nodeId);
+
+    void send(String nodeId, RaftMessage message, Urgency urgency);
+
+    default void send(String nodeId, RaftMessage message) {
+        send(nodeId, message, Urgency.IMMEDIATE);
+    }
 
     /** Stores a part of the log after those stored before, and calls {@code onDurable} once all of them are durable. */
     void persist(LogSlice slice, Runnable onDurable);

@@ -18,11 +18,15 @@ public final class RaftLog {
     public static final long UNKNOWN_TERM = -1;
 
     private static final int INITIAL_CAPACITY = 16;
+    private static final int COMPACTED_KEY_COUNT = 32;
 
     /** A ring buffer: entry {@code i} is in slot {@code i % length}. */
     private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
     /** For each slot, the total bytes of all entries up to and including it. */
     private long[] byteOffsets = new long[INITIAL_CAPACITY];
+
+    /** A ring buffer of the keys of the last compacted entries; {@link Entry#ALL_KEYS} where they are unknown. */
+    private final long[] compactedKeys = new long[COMPACTED_KEY_COUNT];
 
     private final Deque<Long> membershipIndexes = new ArrayDeque<>();
     private @Nullable Membership baseMembership;
@@ -155,6 +159,24 @@ public final class RaftLog {
         long oldestUnscannedIndex = Math.max(baseIndex, lastIndex - maxScannedEntries);
         for (long index = lastIndex; index > afterIndex; index--) {
             if (index <= oldestUnscannedIndex || getSlotEntry(index).affects(key)) {
+                return index;
+            }
+        }
+        return 0;
+    }
+
+    /**
+     * Like {@link #findLastAffecting}, but also searches the last compacted entries, so the result may be below the base index.
+     * A leader compacts an entry before its followers have applied it.
+     */
+    public long findLastAffectingWithCompacted(long key, long afterIndex, int maxScannedEntries) {
+        long index = findLastAffecting(key, afterIndex, maxScannedEntries);
+        if (index != baseIndex || key == Entry.ALL_KEYS) {
+            return index;
+        }
+        for (; index > afterIndex; index--) {
+            long entryKey = compactedKeys[Math.floorMod(index, COMPACTED_KEY_COUNT)];
+            if (index <= baseIndex - COMPACTED_KEY_COUNT || entryKey == key || entryKey == Entry.ALL_KEYS) {
                 return index;
             }
         }
@@ -308,6 +330,8 @@ public final class RaftLog {
                 membershipIndexes.removeFirst();
             }
             baseIndex++;
+            compactedKeys[Math.floorMod(baseIndex, COMPACTED_KEY_COUNT)] =
+                    entry.membership() == null ? entry.key() : Entry.ALL_KEYS;
             baseTerm = entry.term();
             baseByteOffset = byteOffsets[getSlot(baseIndex)];
             entries[getSlot(baseIndex)] = null;
@@ -319,6 +343,7 @@ public final class RaftLog {
 
     void reset(long index, long term) {
         Arrays.fill(entries, null);
+        Arrays.fill(compactedKeys, Entry.ALL_KEYS);
         membershipIndexes.clear();
         baseByteOffset = 0;
         baseIndex = index;

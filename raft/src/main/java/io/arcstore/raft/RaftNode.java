@@ -296,6 +296,10 @@ public final class RaftNode {
         return nodeId.equals(self.nodeId()) || host.getPeerState(nodeId).isReachable();
     }
 
+    boolean isSlow() {
+        return host.getSpeed(self.nodeId()) == NodeSpeed.SLOW;
+    }
+
     boolean hasLiveLeader() {
         return leaderId != null && isReachable(leaderId);
     }

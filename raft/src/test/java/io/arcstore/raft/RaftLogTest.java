@@ -66,6 +66,25 @@ class RaftLogTest {
         assertThat(log.getSlice(0, Long.MAX_VALUE).entries()).isEqualTo(expected);
     }
 
+    @Test
+    void keysOfTheLastCompactedEntriesAreSearchedUntilAReset() {
+        log.attachToState(0, 0, MEMBERSHIP);
+        for (long key = 1; key <= 100; key++) {
+            log.append(new Entry(1, key, new byte[1], null));
+        }
+        log.commitTo(100);
+        log.compactTo(99);
+
+        assertThat(log.findLastAffectingWithCompacted(100, 80, 10)).isEqualTo(100);
+        assertThat(log.findLastAffectingWithCompacted(90, 80, 10)).isEqualTo(90);
+        assertThat(log.findLastAffectingWithCompacted(80, 80, 10)).isZero();
+        assertThat(log.findLastAffectingWithCompacted(5, 0, 10)).isEqualTo(99 - 32);
+        assertThat(log.findLastAffectingWithCompacted(Entry.ALL_KEYS, 80, 10)).isEqualTo(100);
+
+        log.reset(200, 1);
+        assertThat(log.findLastAffectingWithCompacted(5, 190, 10)).isEqualTo(200);
+    }
+
     private void replaySlice(long previousIndex, int entryCount, long term, long appliedIndex) {
         log.replay(createSlice(previousIndex, entryCount, term, previousIndex + entryCount), appliedIndex);
         log.compactReplayed(appliedIndex, 3L * ENTRY_BYTES);

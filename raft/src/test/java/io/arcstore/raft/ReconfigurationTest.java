@@ -90,6 +90,38 @@ class ReconfigurationTest {
     }
 
     @Test
+    void slowLeaderCommitsAndHandsOverWithoutItsDisk() {
+        leader.isDiskHeld = true;
+        leader.speed = NodeSpeed.SLOW;
+        group.getNode("b").speed = NodeSpeed.SLOW;
+        leader.propose("x");
+        group.run();
+        assertThat(group.getLeaderIds()).containsExactly("c");
+        assertThat(leader.getCommittedCommands()).containsExactly("x");
+    }
+
+    @Test
+    void slowLeaderStaysUnlessAVoterIsKnownToBeFaster() {
+        long term = leader.replica.getTerm();
+        leader.speed = NodeSpeed.SLOW;
+        group.getNode("b").speed = NodeSpeed.SLOW;
+        group.getNode("c").speed = NodeSpeed.UNKNOWN;
+        group.run();
+        assertThat(leader.replica.getTerm()).isEqualTo(term);
+        assertThat(leader.replica.canPropose()).isTrue();
+    }
+
+    @Test
+    void slowNodeStandsForElectionAfterTheOthers() {
+        group.getNode("b").speed = NodeSpeed.SLOW;
+        long term = leader.replica.getTerm();
+        group.isolate("a");
+        group.run();
+        assertThat(group.getLeaderIds()).containsExactly("c");
+        assertThat(group.getNode("c").replica.getTerm()).isEqualTo(term + 1);
+    }
+
+    @Test
     void proposalsResumeWhenATransferTimesOut() {
         group.shouldHold = envelope -> envelope.message() instanceof TimeoutNow;
         group.setTargetConfiguration(new TargetConfiguration(1, List.of("a", "b", "c"), "c"));

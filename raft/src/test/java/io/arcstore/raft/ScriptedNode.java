@@ -15,6 +15,7 @@ final class ScriptedNode implements RaftHost {
     RaftNode replica;
     boolean isDiskHeld;
     boolean canLead = true;
+    NodeSpeed speed = NodeSpeed.NORMAL;
 
     private final ScriptedGroup group;
     private final Deque<Runnable> pendingWrites = new ArrayDeque<>();
@@ -83,7 +84,12 @@ final class ScriptedNode implements RaftHost {
     }
 
     @Override
-    public void send(String nodeId, RaftMessage message) {
+    public NodeSpeed getSpeed(String nodeId) {
+        return group.getNode(nodeId).speed;
+    }
+
+    @Override
+    public void send(String nodeId, RaftMessage message, Urgency urgency) {
         group.send(new ScriptedGroup.Envelope(id, nodeId, message));
     }
 

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Selects the believed leader. While that is unknown, down, refusing or silent, one call at a time polls the other
  * owners, whose answers update the hint that all waiting calls to the arc follow. So the load of a failover on the
  * surviving nodes does not grow with the number of waiting writes.
+ *
+ * <p>A node that is clearly slower than another owner has probably handed over its leaderships. So the first attempt goes to that owner, which
+ * is the new leader or names it.
  */
 final class LeaderSelection extends OwnerSelection {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -16,6 +19,8 @@ final class LeaderSelection extends OwnerSelection {
     private static final long POLL_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     /** A leader that still answers this client may have been deposed without knowing it. */
     private static final long RESPONSIVE_LEADER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private boolean isFirstAttempt = true;
 
     LeaderSelection(RouterContext context) {
         super(context);
@@ -26,7 +31,7 @@ final class LeaderSelection extends OwnerSelection {
     Peer selectPeer(Call call, Route route, long nowNanos) {
         Peer leader = context.table().findMemberPeer(route.leader);
         if (leader != null && isEligible(call, leader, nowNanos)) {
-            return leader;
+            return isFirstAttempt ? selectFirstPeer(call, route, leader, nowNanos) : leader;
         }
         long intervalNanos = POLL_INTERVAL_NANOS;
         Attempt pending = leader == null ? null : call.findPendingAttempt(leader);
@@ -55,6 +60,19 @@ final class LeaderSelection extends OwnerSelection {
         // A follower also answers the read of a partition.
         String hint = response instanceof Response.PartitionResult result ? result.leaderHint() : null;
         route.setLeader(hint == null ? attempt.peer.nodeId : hint);
+    }
+
+    private Peer selectFirstPeer(Call call, Route route, Peer leader, long nowNanos) {
+        isFirstAttempt = false;
+        for (Peer peer : context.table().getCandidates(route)) {
+            if (peer.isConnected()
+                    && OwnerRanking.isClearlySlower(leader, peer, nowNanos)
+                    && route.arc.owners().contains(peer.nodeId)
+                    && isEligible(call, peer, nowNanos)) {
+                return peer;
+            }
+        }
+        return leader;
     }
 
     private @Nullable Peer selectPolledPeer(Call call, Route route, long nowNanos) {

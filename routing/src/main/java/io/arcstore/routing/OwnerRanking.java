@@ -65,9 +65,20 @@ final class OwnerRanking {
 
     /** Returns whether a request that only {@code peer} can serve is likely to be late. */
     static boolean isOftenLate(Peer peer, long nowNanos) {
-        return peer.isStalled()
-                || peer.isSilent()
-                || Math.max(peer.readScore.getValue(nowNanos), peer.probeScore.getValue(nowNanos)) > LEAVING_MARGIN;
+        return peer.isStalled() || peer.isSilent() || getWorstScore(peer, nowNanos) > LEAVING_MARGIN;
+    }
+
+    /** Returns whether {@code peer} says that it is slow, or its answers show that, whereas those of {@code otherPeer} do not. */
+    static boolean isClearlySlower(Peer peer, Peer otherPeer, long nowNanos) {
+        return getSlowness(peer, nowNanos) > CLEARLY_BETTER_RATIO * getSlowness(otherPeer, nowNanos) + HEDGING_MARGIN;
+    }
+
+    private static double getSlowness(Peer peer, long nowNanos) {
+        return getWorstScore(peer, nowNanos) + (peer.isReportedSlow || peer.isStalled() ? REPORTED_SLOW_COST : 0);
+    }
+
+    private static double getWorstScore(Peer peer, long nowNanos) {
+        return Math.max(peer.readScore.getValue(nowNanos), peer.probeScore.getValue(nowNanos));
     }
 
     private static double getReturningMargin(Route route) {

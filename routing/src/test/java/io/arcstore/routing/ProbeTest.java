@@ -2,10 +2,12 @@ package io.arcstore.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.RouterFixture.Completion;
 import io.arcstore.routing.RouterFixture.Sent;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +103,20 @@ class ProbeTest {
         fixture.slowNodes.clear();
         completeReadAt("n2");
         completeReadAt("n1");
+    }
+
+    @Test
+    void writeAsksAnotherOwnerBeforeALeaderThatReportsItselfSlow() {
+        fixture.slowNodes.add("n1");
+        completeReadAt("n1");
+
+        Completion<Long> write = fixture.startWrite(Operation.delete("users/1/profile"));
+        fixture.sendResponse(
+                fixture.takeRequest("n2"),
+                new Response.ErrorResponse(ErrorCode.NOT_OWNER, "", false, 1, 0, "n1", List.of()));
+        fixture.sendResponse(fixture.takeRequest("n1"), new Response.WriteResult(1, 5, 41));
+
+        assertThat(write.getResult()).isEqualTo(41);
     }
 
     @Test

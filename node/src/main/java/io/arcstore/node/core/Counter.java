@@ -29,6 +29,8 @@ public enum Counter {
     /** Times that an arc evicted unexpired write results to bound memory. */
     RESULT_TRIMS,
     LEADERSHIPS_GAINED,
+    /** Rounds of heartbeats in which this node was slower than its peers. */
+    SLOW_ROUNDS,
     MEMBERSHIP_CHANGES,
     SNAPSHOTS_INSTALLED,
     SNAPSHOTS_ABORTED,

@@ -53,6 +53,7 @@ public final class PeerMonitor {
 
     private static final class Peer {
         final String id;
+        final LeadershipReturn leadershipReturn = new LeadershipReturn();
         PeerState state = PeerState.UNREACHABLE;
         NodeHealth health = NodeHealth.HEALTHY;
         LinkDelay link = new LinkDelay();
@@ -66,11 +67,18 @@ public final class PeerMonitor {
         long leadershipDigest;
         boolean isSharingArc;
         boolean isHeard;
+        boolean wasSlow;
+        boolean wasLost;
         boolean isHearingThisNode;
 
         Peer(String id, long nowNanos) {
             this.id = id;
             this.reachabilityChangeNanos = nowNanos;
+        }
+
+        boolean isSlow() {
+            DelayReport report = link.findReport();
+            return report != null && report.isSlow();
         }
     }
 
@@ -99,6 +107,17 @@ public final class PeerMonitor {
         return peer == null ? PeerState.UNREACHABLE : peer.state;
     }
 
+    /** Returns the state for the arc {@code arcId}, in which a recovered peer is not stable until it is that arc's turn. */
+    public PeerState getState(String peerId, long arcId) {
+        Peer peer = peers.get(peerId);
+        if (peer == null) {
+            return PeerState.UNREACHABLE;
+        }
+        boolean isWaiting =
+                peer.state == PeerState.STABLE && (peer.isSlow() || !peer.leadershipReturn.admitsArc(arcId));
+        return isWaiting ? PeerState.REACHABLE : peer.state;
+    }
+
     /** Returns what {@code nodeId}, which may be this node, has last concluded about itself. */
     public NodeSpeed getSpeed(String nodeId) {
         if (nodeId.equals(ownId)) {
@@ -117,19 +136,23 @@ public final class PeerMonitor {
     }
 
     /**
-     * Ends a round of measurements.
+     * Ends a round of measurements, and returns whether a leader on this node may now have a new reason for a transfer.
      *
      * @param isApplyingBlocked whether committed entries wait for the store, which counts as a wait of a whole round
      */
-    public void measureDelays(long maxSyncNanos, boolean isApplyingBlocked) {
+    public boolean measureDelays(long maxSyncNanos, boolean isApplyingBlocked) {
         List<LinkDelay> links = new ArrayList<>();
+        boolean hasChanged = false;
         for (Peer peer : peers.values()) {
             if (peer.isSharingArc && peer.state.isReachable() && peer.link.findReport() != null) {
                 links.add(peer.link);
             }
+            hasChanged |= peer.isSharingArc && advanceLeadershipReturn(peer);
         }
         long diskNanos = Math.max(maxSyncNanos, isApplyingBlocked ? ActivityTimer.ACTIVE_INTERVAL_NANOS : 0);
+        boolean wasSlow = detector.isSlow();
         detector.completeRound(links, TimeUnit.NANOSECONDS.toMicros(diskNanos));
+        return hasChanged || detector.isSlow() != wasSlow;
     }
 
     public NodeHealth getOwnHealth() {
@@ -234,6 +257,17 @@ public final class PeerMonitor {
         return peer;
     }
 
+    /** Returns whether the peer may take leaderships that it could not take before. */
+    private boolean advanceLeadershipReturn(Peer peer) {
+        boolean isSlow = peer.state.isReachable() && peer.isSlow();
+        boolean hasRecovered = peer.wasSlow && !isSlow;
+        peer.wasSlow = isSlow;
+        if (isSlow) {
+            peer.leadershipReturn.recordSlowness(scheduler.getNanos());
+        }
+        return peer.leadershipReturn.advance(scheduler.getNanos()) || hasRecovered;
+    }
+
     private void checkSilence(Peer peer, boolean isIdle, long nowNanos) {
         long silenceNanos = nowNanos - peer.lastFrameNanos;
         if (!isIdle || !peer.isSharingArc) {
@@ -270,6 +304,10 @@ public final class PeerMonitor {
             // The absence counts from the last frame, because an idle node notices it several seconds later.
             peer.reachabilityChangeNanos =
                     isReachable ? nowNanos : Math.max(peer.lastHeardNanos, nowNanos - MAX_DETECTION_NANOS);
+            if (isReachable && peer.wasLost) {
+                peer.leadershipReturn.postponeUntil(nowNanos + STABLE_AFTER_NANOS);
+            }
+            peer.wasLost = !isReachable && peer.isSharingArc;
             if (peer.isSharingArc) {
                 LOGGER.info("peer {} is {}", peer.id, isReachable ? "reachable" : "unreachable");
             }

@@ -22,6 +22,9 @@ final class SlowNodeDetector {
     /** The peers' reports are older than the own measurements, so a delay of the whole cluster reaches them later. */
     private static final int CONFIRMATION_ROUND_COUNT = 3;
 
+    /** Bridges the gaps of an intermittent fault, in which reads would otherwise return. */
+    private static final int RECOVERY_ROUND_COUNT = 20;
+
     private static final int MIN_PEER_COUNT = 2;
     private static final long ROUND_TRIP_MARGIN_MICROS = 8_000;
     private static final long DISK_MARGIN_MICROS = 20_000;
@@ -36,14 +39,17 @@ final class SlowNodeDetector {
 
     private final DelayWindow diskDelays = new DelayWindow();
     private Tail roundTrip = Tail.NONE;
-    private int excessRoundCount;
+    private boolean isSlow;
+
+    /** How many rounds in a row have contradicted {@link #isSlow}. */
+    private int contraryRoundCount;
 
     boolean isSlow() {
-        return excessRoundCount >= CONFIRMATION_ROUND_COUNT;
+        return isSlow;
     }
 
     DelayReport createReport(LinkDelay link) {
-        return new DelayReport(link.takeUnreportedLagMicros(), roundTrip, diskDelays.getTail(1), isSlow());
+        return new DelayReport(link.takeUnreportedLagMicros(), roundTrip, diskDelays.getTail(1), isSlow);
     }
 
     /**
@@ -53,16 +59,18 @@ final class SlowNodeDetector {
     void completeRound(List<LinkDelay> links, long diskMicros) {
         diskDelays.addSample(diskMicros);
         links.forEach(LinkDelay::completeRound);
+        int medianIndex = (links.size() - 1) / 2;
+        if (!links.isEmpty()) {
+            roundTrip = selectTail(links, medianIndex, link -> link.roundTrips.getTail(1));
+        }
         if (links.size() < MIN_PEER_COUNT) {
-            roundTrip = Tail.NONE;
-            excessRoundCount = 0;
+            if (updateJudgement(false)) {
+                LOGGER.info("This node is no longer slow: it has too few peers for a comparison");
+            }
             return;
         }
-        int medianIndex = (links.size() - 1) / 2;
         int referenceIndex = Math.max(MIN_PEER_COUNT - 1, medianIndex);
-        boolean wasSlow = isSlow();
-        int frequencyRatio = wasSlow ? 1 : ENTRY_FREQUENCY_RATIO;
-        roundTrip = selectTail(links, medianIndex, link -> link.roundTrips.getTail(1));
+        int frequencyRatio = isSlow ? 1 : ENTRY_FREQUENCY_RATIO;
         Tail ownRoundTrip = selectTail(links, medianIndex, link -> link.roundTrips.getTail(frequencyRatio));
         Tail ownDisk = diskDelays.getTail(frequencyRatio);
         Tail peerRoundTrip =
@@ -71,17 +79,30 @@ final class SlowNodeDetector {
                 selectTail(links, referenceIndex, link -> getReport(link).disk());
         boolean isExcessive = isFarAbove(ownRoundTrip, peerRoundTrip, ROUND_TRIP_MARGIN_MICROS)
                 || isFarAbove(ownDisk, peerDisk, DISK_MARGIN_MICROS);
-        excessRoundCount = isExcessive ? Math.min(excessRoundCount + 1, CONFIRMATION_ROUND_COUNT) : 0;
-        if (isSlow() && !wasSlow) {
+        if (!updateJudgement(isExcessive)) {
+            return;
+        }
+        if (isSlow) {
             LOGGER.warn(
                     "This node is slow: its round trips take {} ms and its disk {} ms, against {} and {} ms on its peers",
                     ownRoundTrip.rareMicros() / 1000,
                     ownDisk.rareMicros() / 1000,
                     peerRoundTrip.rareMicros() / 1000,
                     peerDisk.rareMicros() / 1000);
-        } else if (wasSlow && !isSlow()) {
+        } else {
             LOGGER.info("This node is no longer slow");
         }
+    }
+
+    /** Returns whether {@link #isSlow} has changed. */
+    private boolean updateJudgement(boolean isExcessive) {
+        contraryRoundCount = isExcessive == isSlow ? 0 : contraryRoundCount + 1;
+        if (contraryRoundCount < (isSlow ? RECOVERY_ROUND_COUNT : CONFIRMATION_ROUND_COUNT)) {
+            return false;
+        }
+        contraryRoundCount = 0;
+        isSlow = isExcessive;
+        return true;
     }
 
     private static boolean isFarAbove(Tail tail, Tail reference, long marginMicros) {

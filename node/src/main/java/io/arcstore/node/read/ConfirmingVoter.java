@@ -60,7 +60,9 @@ public final class ConfirmingVoter {
     /** The client does not know the reader's applied index yet, so all entries below the searched ones count as affecting. */
     private static long findRequiredIndex(RaftLog log, long rootHash) {
         long lastUnsearchedIndex = Math.max(1, log.getCommitIndex() - MAX_READER_LAG_ENTRIES);
-        return Math.max(lastUnsearchedIndex, log.findLastAffecting(rootHash, lastUnsearchedIndex, MAX_SCANNED_ENTRIES));
+        return Math.max(
+                lastUnsearchedIndex,
+                log.findLastAffectingWithCompacted(rootHash, lastUnsearchedIndex, MAX_SCANNED_ENTRIES));
     }
 
     private static ProbeAnswer answerQuery(RaftNode raft, ProbeQuery query) {

@@ -8,9 +8,11 @@ import io.arcstore.protocol.NodeHealth;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
+import io.arcstore.raft.NodeSpeed;
 import io.arcstore.raft.PeerState;
 import io.arcstore.raft.RaftHost;
 import io.arcstore.raft.RaftMessage;
+import io.arcstore.raft.Urgency;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -38,18 +40,23 @@ final class ArcRaftHost implements RaftHost {
 
     @Override
     public PeerState getPeerState(String nodeId) {
-        return context.peers().getState(nodeId);
+        return context.peers().getState(nodeId, replica.getArcId());
     }
 
     @Override
-    public void send(String nodeId, RaftMessage message) {
+    public NodeSpeed getSpeed(String nodeId) {
+        return context.peers().getSpeed(nodeId);
+    }
+
+    @Override
+    public void send(String nodeId, RaftMessage message, Urgency urgency) {
         long payloadBytes = 0;
         if (message instanceof RaftMessage.Append append) {
             for (Entry entry : append.entries()) {
                 payloadBytes += entry.getByteCount();
             }
         }
-        context.outbox().send(nodeId, new PeerMessage.Consensus(replica.getArcId(), message), payloadBytes);
+        context.outbox().send(nodeId, new PeerMessage.Consensus(replica.getArcId(), message), payloadBytes, urgency);
     }
 
     @Override

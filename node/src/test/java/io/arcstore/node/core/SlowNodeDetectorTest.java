@@ -27,7 +27,7 @@ class SlowNodeDetectorTest {
         runRounds(9, (sender, _) -> sender == 1 ? 20 : 1, _ -> 1);
         assertThat(getSlowNodes()).containsExactly(1);
 
-        runRounds(21, (_, _) -> 1, _ -> 1);
+        runRounds(41, (_, _) -> 1, _ -> 1);
         assertThat(getSlowNodes()).isEmpty();
     }
 

@@ -33,6 +33,7 @@ public final class Network {
     private final Map<String, NetworkInterface> interfaces = new HashMap<>();
     private final List<MessageHold> holds = new ArrayList<>();
     private final List<Consumer<Envelope>> observers = new ArrayList<>();
+    private boolean areDelayReportsHidden;
     private Function<Request, Consumer<Response>> callObserver = _ -> _ -> {};
     private BiConsumer<String, Topology> topologyObserver = (_, _) -> {};
     BatchObserver batchObserver = (_, _, _) -> {};
@@ -76,6 +77,11 @@ public final class Network {
 
     public NetworkInterface getInterface(String hostId) {
         return interfaces.computeIfAbsent(hostId, _ -> new NetworkInterface());
+    }
+
+    /** Removes the delay reports from all heartbeats, as if the peers ran protocol 4, so that no node finds itself slow. */
+    public void setDelayReportsHidden(boolean areHidden) {
+        areDelayReportsHidden = areHidden;
     }
 
     public NetworkConditions getConditions() {
@@ -172,7 +178,7 @@ public final class Network {
         for (PeerMessage message : frame.messages()) {
             Runnable delivery = () -> deliverFrame(senderId, receiverId, encodeFrame(frame, List.of(message)));
             if (!intercept(new Envelope(senderId, receiverId, message), delivery)) {
-                passing.add(message);
+                passing.add(areDelayReportsHidden ? removeDelayReport(message) : message);
             }
         }
         if (passing.isEmpty()) {
@@ -188,6 +194,18 @@ public final class Network {
             environment.coverage().increment("frames_duplicated");
             transmitFrame(senderId, receiverId, bytes);
         }
+    }
+
+    private static PeerMessage removeDelayReport(PeerMessage message) {
+        return message instanceof PeerMessage.Heartbeat heartbeat
+                ? new PeerMessage.Heartbeat(
+                        heartbeat.isPeriodic(),
+                        heartbeat.isReceiving(),
+                        heartbeat.health(),
+                        heartbeat.leadershipDigest(),
+                        null,
+                        heartbeat.lineage())
+                : message;
     }
 
     private void transmitFrame(String senderId, String receiverId, byte[] bytes) {

@@ -21,6 +21,8 @@ class ApplyBacklogTest extends Scenario {
     void backlogOfOneReplicaDoesNotBlockTheWritesOfAnother() {
         String busyCoordinate = addRootInArc(1) + "/profile";
         String quietCoordinate = addRootInArc(2) + "/profile";
+        // Otherwise n2 hands over arc 2, and the write no longer needs its store.
+        enableUntilHealed(cluster.getNetwork()::setDelayReportsHidden);
         getDisk("n2").setStoreHung(true);
         client.setPadding(() -> DOCUMENT_BYTES);
         for (int number = 0; number < BACKLOG_WRITE_COUNT; number++) {

@@ -142,6 +142,10 @@ abstract class Scenario {
         repairs.add(cluster.getNetwork().partition(firstSide, secondSide, false));
     }
 
+    final void addRepair(Runnable repair) {
+        repairs.add(repair);
+    }
+
     final void enableUntilHealed(Consumer<Boolean> fault) {
         fault.accept(true);
         repairs.add(() -> fault.accept(false));
