@@ -67,8 +67,26 @@ serving, and accepted writes 3.5 s after that program's file was deleted.
 
 We believed that a program which fills the disk once could take only one step. But a busy store restored the free step every 5 ms, so that program got all the temporary space, and deletes then freed nothing.
 `FullDiskIT` failed once in about 90 runs with that symptom. With the filling during writes, 10 of 12 runs were stuck. A release is now limited to what flushes and compactions have written,
-and one step in 10 s, and the ballast holds one step more. Then 1 of 38 was stuck, which is **open**. We suspect that the filler, which retried, also took what compactions freed.
-The manual excludes such a program, so that variant is not kept, and no integration test fills the disk during compactions.
+and one step in 10 s, and the ballast holds one step more. Then 1 of 38 was stuck, and the test was removed for a while.
+
+### A program that keeps filling during compactions
+
+The test is back. It fills the disk in a loop until a writer gets `DISK_FULL`, and then deletes. We ran its steps on a machine with a load average of 45 to 90, and counted a run as stuck
+if the deletes and 20 new roots took more than 30 or 40 s. Parity files and the allowance for compaction debt arrived in between, and leave less space on its 256 MiB. Each row includes those above it, except the last.
+
+| Change | Finding behind it | Stuck |
+|---|---|---|
+| None, before the parity files | One run lost its ballast down to 6 MiB, and still recovered. | 0 of 10 |
+| Releases for blocked writes are charged to the limiter. Flush requests wait for failed ones. | A blocked flush released 1 MiB per attempt without limit. After `ENOSPC` on the manifest, RocksDB fails each queued flush after 1 s and recovers only with an empty queue, so requests every 50 ms kept it down forever. `FullManifestTest` shows that. | 6 of 45 |
+| Releases of 128 KiB; time refills 32 times more slowly on an exhausted disk | The filler took what a write left of each megabyte. | 5 of 27 |
+| A flush that lacked space gets ballast, and runs without compactions | Failed compactions hold their output for 1 s and start again, so the flush never got a byte, and 30 to 45 MiB of log could not be dropped. | 4 of 31 |
+| **While the disk is contended, compactions are aborted and no file is deleted** | The filler took the output of each failed compaction and the input of each finished one. That is the temporary space itself. | 0 of 28 |
+| The same with `pauseBackgroundWork` instead of the abort | That call sometimes never returned, so files were never deleted again. | 8 of 36 |
+
+Only the last step shows a gain at these sample sizes; the others remove causes that were each seen in the logs of a stuck run. We first tried to infer contention from
+free space that vanished without the store having written it. The node's own log then looked like the other program, and kept the node throttled for good.
+
+**Open:** if an admitted write stays blocked, the test's filler never stops, and any ballast ends. With 5 s of extra filling, 1 of 7 runs were stuck that way.
 
 ## The planner
 

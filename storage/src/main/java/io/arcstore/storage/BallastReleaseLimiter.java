@@ -7,10 +7,13 @@ import java.util.concurrent.TimeUnit;
  * takes is replaced only slowly, so that it cannot drain the temporary space. It is not thread-safe.
  */
 final class BallastReleaseLimiter {
-    /** What writes that have found the disk full may release beyond the bucket, once until a whole step is free again. */
+    /** A second bucket, only for writes that have found the disk full. They repeat at once, so they win most of what they release. */
     static final long OVERDRAFT_BYTES = 4 << 20;
 
     private static final long REFILL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** On an exhausted disk, whatever is released gets taken. */
+    private static final int EXHAUSTED_REFILL_DIVISOR = 32;
 
     private long allowedBytes = DiskBudget.MAX_STEP_BYTES;
     private long overdraftBytes = OVERDRAFT_BYTES;
@@ -41,13 +44,13 @@ final class BallastReleaseLimiter {
     private void refillBucket(DiskBudget budget, long nowNanos) {
         long stepBytes = budget.getStepBytes();
         long writtenBytes = budget.footprint().writtenBytes();
-        long refillBytes = Math.max(0, writtenBytes - lastWrittenBytes)
-                + stepBytes * Math.min(nowNanos - lastNanos, REFILL_NANOS) / REFILL_NANOS;
+        long elapsedNanos = Math.min(nowNanos - lastNanos, REFILL_NANOS);
+        long periodNanos =
+                REFILL_NANOS * (budget.freeBytes() < ContentionProbe.EXHAUSTED_BYTES ? EXHAUSTED_REFILL_DIVISOR : 1);
+        long refillBytes = Math.max(0, writtenBytes - lastWrittenBytes) + stepBytes * elapsedNanos / periodNanos;
         lastWrittenBytes = writtenBytes;
         lastNanos = nowNanos;
         allowedBytes = Math.min(stepBytes, allowedBytes + refillBytes);
-        if (budget.freeBytes() >= stepBytes) {
-            overdraftBytes = OVERDRAFT_BYTES;
-        }
+        overdraftBytes = Math.min(OVERDRAFT_BYTES, overdraftBytes + OVERDRAFT_BYTES * elapsedNanos / REFILL_NANOS);
     }
 }

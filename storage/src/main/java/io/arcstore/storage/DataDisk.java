@@ -26,7 +26,9 @@ final class DataDisk implements AutoCloseable {
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration DELAY_AFTER_FAILURE = Duration.ofSeconds(1);
-    private static final long RELEASE_STEP_BYTES = 1 << 20;
+
+    /** Small, because another program can take what the write leaves of it. */
+    private static final long RELEASE_STEP_BYTES = 128 << 10;
 
     /** Keeps the state from alternating with every flush. */
     private static final Duration RESUME_DELAY = Duration.ofSeconds(2);
@@ -44,9 +46,11 @@ final class DataDisk implements AutoCloseable {
     private volatile DiskSpace space;
     private volatile boolean isDebtUrgent;
     private volatile boolean isClosed;
+    private volatile boolean isContended;
 
     // Guarded by this.
     private final BallastReleaseLimiter releaseLimiter = new BallastReleaseLimiter(System.nanoTime());
+    private final ContentionProbe contention = new ContentionProbe(System.nanoTime());
     private @Nullable Supplier<StoreFootprint> storePoller;
     private StoreFootprint lastFootprint = StoreFootprint.EMPTY;
     private long resumeNanos = System.nanoTime();
@@ -119,9 +123,15 @@ final class DataDisk implements AutoCloseable {
         return isDebtUrgent;
     }
 
+    /** Returns whether another program seems to take every byte that is freed, without blocking. */
+    boolean isContended() {
+        return isContended;
+    }
+
     /** Sets what each measurement calls. No call of the previous {@code poller} is in progress on return. */
     synchronized void setStorePoller(@Nullable Supplier<StoreFootprint> poller) {
         storePoller = poller;
+        isContended = false;
         applyBudget();
     }
 
@@ -139,7 +149,7 @@ final class DataDisk implements AutoCloseable {
                     throw failure;
                 }
             }
-            if (!releaseForBlockedWrite()) {
+            if (!releaseForBlockedWrite(RELEASE_STEP_BYTES)) {
                 if (!hasWaited) {
                     LOGGER.error("The disk of {} has no free byte. Writes and deletes wait for space.", directory);
                     hasWaited = true;
@@ -155,6 +165,11 @@ final class DataDisk implements AutoCloseable {
             action.run();
             return true;
         });
+    }
+
+    /** Releases ballast for a flush that has found the disk full, also the part that compactions never get. */
+    synchronized void releaseForFlush() {
+        var _ = releaseForBlockedWrite(lastFootprint.flushBytes() / 2);
     }
 
     /** Releases the ballast that holds temporary space. The next measurement takes back all but the headroom. */
@@ -186,11 +201,22 @@ final class DataDisk implements AutoCloseable {
             }
             isDebtUrgent = budget.isDebtUrgent();
             publishSpace(budget.toDiskSpace(System.nanoTime() - resumeNanos < 0));
-            ballast.resizeTo(releaseLimiter.chooseBallastBytes(budget, System.nanoTime()));
+            resizeBallast(budget);
             return budget.getPollInterval();
         } catch (IOException failure) {
             logFailure(failure);
             return isOutOfSpace(failure) ? RETRY_DELAY : DELAY_AFTER_FAILURE;
+        }
+    }
+
+    private void resizeBallast(DiskBudget budget) throws IOException {
+        long releasableBytes = budget.ballastBytes() - START_BALLAST_BYTES;
+        if (contention.recordMeasurement(budget.freeBytes(), releasableBytes, System.nanoTime())) {
+            ballast.resizeTo(budget.ballastBytes() - ContentionProbe.PROBE_BYTES);
+        }
+        isContended = contention.isContended();
+        if (!isContended) {
+            ballast.resizeTo(releaseLimiter.chooseBallastBytes(budget, System.nanoTime()));
         }
     }
 
@@ -207,12 +233,12 @@ final class DataDisk implements AutoCloseable {
         space = measured;
     }
 
-    /** Returns whether a whole step was released. Another program can win every step, so each is charged to the limiter. */
-    private synchronized boolean releaseForBlockedWrite() {
+    /** Returns whether all of {@code requestedBytes} was granted. Another program can win every release, so each is charged to the limiter. */
+    private synchronized boolean releaseForBlockedWrite(long requestedBytes) {
         try {
             long byteCount =
-                    releaseLimiter.grantRelease(measureBudget(lastFootprint), RELEASE_STEP_BYTES, System.nanoTime());
-            return releaseBallast(byteCount, START_BALLAST_BYTES) && byteCount == RELEASE_STEP_BYTES;
+                    releaseLimiter.grantRelease(measureBudget(lastFootprint), requestedBytes, System.nanoTime());
+            return releaseBallast(byteCount, START_BALLAST_BYTES) && byteCount == requestedBytes;
         } catch (IOException failure) {
             logFailure(failure);
             return false;

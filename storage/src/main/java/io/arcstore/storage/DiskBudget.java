@@ -9,7 +9,7 @@ import java.time.Duration;
  * counts as spare while the headroom lasts, so it delays the writer and refuses no write.
  */
 record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootprint footprint) {
-    /** Compactions never get this part of the ballast. It is for the log records of deletes, and for starts. */
+    /** Compactions never get this part of the ballast. It is for the log records and flushes of deletes, and for starts. */
     static final long MIN_BALLAST_BYTES = 16 << 20;
 
     private static final long MAX_HEADROOM_BYTES = 1L << 30;

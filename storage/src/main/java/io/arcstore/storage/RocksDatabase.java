@@ -231,13 +231,59 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     /**
+     * Requests a flush that RocksDB has abandoned. If it lacked space, it gets ballast and runs without compactions: a failed one
+     * holds its output until it is repeated, and only the flush lets the node shorten its log and compact what was deleted.
+     */
+    void repeatFlush() throws RocksDBException {
+        if (!listener.isFlushOutOfSpace()) {
+            flushMemtables(false);
+            return;
+        }
+        getAccessLock().lock();
+        try {
+            rocks().abortAllCompactions();
+            disk.releaseForFlush();
+            flushMemtables(false);
+            do {
+                LockSupport.parkNanos(FAILED_FLUSH_POLL_NANOS);
+            } while (listener.isFlushOutOfSpace() && isFlushRunning());
+        } finally {
+            rocks().resumeAllCompactions();
+            getAccessLock().unlock();
+        }
+    }
+
+    /**
+     * Runs no compaction and deletes no file while the disk is contended. The output of a failed compaction and the input
+     * of a finished one are the space of the next, and would go to the other program.
+     */
+    void pauseWhileContended() throws RocksDBException {
+        getAccessLock().lock();
+        try {
+            rocks().disableFileDeletions();
+            rocks().abortAllCompactions();
+            while (disk.isContended()) {
+                LockSupport.parkNanos(FAILED_FLUSH_POLL_NANOS);
+            }
+            rocks().enableFileDeletions();
+            rocks().resumeAllCompactions();
+        } finally {
+            getAccessLock().unlock();
+        }
+    }
+
+    /**
      * After a failed write of its manifest, RocksDB fails each flush request after a second, and recovers only when none is left.
      * So repeated requests must not queue.
      */
     private void awaitFailedFlushes() throws RocksDBException {
-        while (hasFlushFailed && rocks().getLongProperty("rocksdb.num-running-flushes") > 0) {
+        while (hasFlushFailed && isFlushRunning()) {
             LockSupport.parkNanos(FAILED_FLUSH_POLL_NANOS);
         }
+    }
+
+    private boolean isFlushRunning() throws RocksDBException {
+        return rocks().getLongProperty("rocksdb.num-running-flushes") > 0;
     }
 
     /** Any thread may call it. */

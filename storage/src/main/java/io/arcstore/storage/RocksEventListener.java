@@ -34,6 +34,7 @@ final class RocksEventListener extends AbstractEventListener {
 
     private final AtomicLong finishedTableBytes = new AtomicLong();
     private volatile @Nullable Handler handler;
+    private volatile boolean isFlushOutOfSpace;
 
     /** Its methods run on any thread, and must not block. */
     interface Handler {
@@ -73,6 +74,11 @@ final class RocksEventListener extends AbstractEventListener {
         }
     }
 
+    /** Returns whether the last flush found the disk full. */
+    boolean isFlushOutOfSpace() {
+        return isFlushOutOfSpace;
+    }
+
     /** Returns what flushes and compactions have written to tables, including unfinished ones. */
     long measureWrittenBytes() {
         return finishedTableBytes.get()
@@ -105,6 +111,7 @@ final class RocksEventListener extends AbstractEventListener {
                     !creation.getColumnFamilyName().equals("default"));
             var _ = copies.writeSidecar(Path.of(creation.getFilePath()));
         } else if (creation.getReason() == TableFileCreationReason.FLUSH) {
+            isFlushOutOfSpace = DataDisk.isOutOfSpace(result);
             reportIfFailure(result);
         }
     }
@@ -116,6 +123,7 @@ final class RocksEventListener extends AbstractEventListener {
 
     @Override
     public void onFlushCompleted(RocksDB rocks, FlushJobInfo job) {
+        isFlushOutOfSpace = false;
         reportFilesChanged();
     }
 

@@ -11,7 +11,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Polls RocksDB on the thread of the {@link DataDisk}. It reports the footprint, starts the full compactions that are due,
- * and repeats a flush that found the disk full, which RocksDB does only for a compaction.
+ * pauses compactions while the disk is contended, and repeats a flush that found the disk full, which RocksDB does only for a compaction.
  */
 final class StoreSpaceMonitor implements AutoCloseable {
     private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -30,6 +30,8 @@ final class StoreSpaceMonitor implements AutoCloseable {
     private final SpaceReclaimer reclaimer;
     private final CallbackDispatcher dispatcher;
     private final WorkerPool flushRetrier;
+    private final WorkerPool pauser;
+    private final AtomicBoolean isPaused = new AtomicBoolean();
     private final AtomicBoolean isFlushRequested = new AtomicBoolean();
 
     private volatile boolean isBacklogLarge;
@@ -53,6 +55,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
         this.reclaimer = reclaimer;
         this.dispatcher = dispatcher;
         flushRetrier = new WorkerPool("arcstore-flush-retry", 1, dispatcher);
+        pauser = new WorkerPool("arcstore-compaction-pause", 1, dispatcher);
     }
 
     /** The usage counters must have been published. */
@@ -103,6 +106,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
     @Override
     public void close() {
         disk.setStorePoller(null);
+        pauser.close();
         flushRetrier.close();
     }
 
@@ -124,6 +128,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
     }
 
     private StoreFootprint inspectDatabase(RocksDB rocks, ColumnFamilyHandle metadata) throws RocksDBException {
+        pauseIfContended();
         boolean isFlushDue = rocks.getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0;
         retryFlush(isFlushDue && rocks.getLongProperty("rocksdb.num-running-flushes") == 0);
         long version = rocks.getLongProperty("rocksdb.current-super-version-number");
@@ -155,11 +160,20 @@ final class StoreSpaceMonitor implements AutoCloseable {
                         || rocks.getLongProperty("rocksdb.num-running-compactions") > 0);
     }
 
+    private void pauseIfContended() {
+        if (disk.isContended() && !isPaused.getAndSet(true)) {
+            pauser.submitTask(() -> {
+                database.pauseWhileContended();
+                isPaused.set(false);
+            });
+        }
+    }
+
     /** A flush that is about to start looks abandoned too, but not in two successive polls. */
     private void retryFlush(boolean isFlushAbandoned) {
         if (isFlushAbandoned && wasFlushAbandoned && !isFlushRequested.getAndSet(true)) {
             flushRetrier.submitTask(() -> {
-                disk.runWithSpace(() -> database.flushMemtables(false));
+                disk.runWithSpace(database::repeatFlush);
                 isFlushRequested.set(false);
             });
         }

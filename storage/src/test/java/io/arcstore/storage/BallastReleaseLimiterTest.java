@@ -15,8 +15,8 @@ class BallastReleaseLimiterTest {
     private static final long STEP_BYTES = DiskBudget.MAX_STEP_BYTES;
 
     @Test
-    void anotherProgramGetsOneStepAndThenATenthOfOnePerSecond() {
-        assertThat(measureReleasedBytes(false)).isBetween(STEP_BYTES + STEP_BYTES / 11, STEP_BYTES + STEP_BYTES / 10);
+    void anotherProgramGetsOneStepAndThenOnlyAProbe() {
+        assertThat(measureReleasedBytes(false)).isBetween(STEP_BYTES + STEP_BYTES / 330, STEP_BYTES + STEP_BYTES / 320);
     }
 
     @Test
@@ -25,7 +25,7 @@ class BallastReleaseLimiterTest {
     }
 
     @Test
-    void blockedWriteThatLosesEveryReleaseGetsOneStepAndTheOverdraftAndThenATenthOfAStepPerSecond() {
+    void blockedWriteThatLosesEveryReleaseGetsOneStepAndTheOverdraftUntilSpaceStaysFree() {
         BallastReleaseLimiter limiter = new BallastReleaseLimiter(0);
         DiskBudget budget = new DiskBudget(DISK_BYTES, 0, TEMPORARY_BYTES, StoreFootprint.EMPTY);
         long releasedBytes = 0;
@@ -34,8 +34,9 @@ class BallastReleaseLimiterTest {
         }
 
         assertThat(releasedBytes).isEqualTo(STEP_BYTES + BallastReleaseLimiter.OVERDRAFT_BYTES);
-        assertThat(limiter.grantRelease(budget, STEP_BYTES, TimeUnit.SECONDS.toNanos(1)))
-                .isEqualTo(STEP_BYTES / 10);
+        DiskBudget uncontended = new DiskBudget(DISK_BYTES, 1 << 20, TEMPORARY_BYTES, StoreFootprint.EMPTY);
+        assertThat(limiter.grantRelease(uncontended, STEP_BYTES, TimeUnit.SECONDS.toNanos(1)))
+                .isEqualTo(STEP_BYTES / 10 + BallastReleaseLimiter.OVERDRAFT_BYTES / 10);
     }
 
     @Test

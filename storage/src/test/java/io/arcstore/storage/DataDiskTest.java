@@ -21,10 +21,10 @@ class DataDiskTest {
     void writeGetsTheBallastExceptThePartForAStartAndThenWaits() throws IOException {
         new BallastFile(directory.resolve(BallastFile.NAME)).resizeTo(8 << 20);
         try (DataDisk disk = DataDisk.open(directory)) {
-            disk.runWithSpace(() -> failFirstAttempts(5, noSpace));
+            disk.runWithSpace(() -> failFirstAttempts(19, noSpace));
         }
 
-        assertThat(attemptCount).hasValue(6);
+        assertThat(attemptCount).hasValue(20);
         assertThat(Files.size(directory.resolve(BallastFile.NAME))).isEqualTo(6 << 20);
     }
 
