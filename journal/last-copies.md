@@ -34,14 +34,18 @@ We do not merge those documents into the arc: an owner that is behind cannot kno
 
 The entries after a gap in the log are saved at the start, as pending files, because the first checkpoint deletes them long before an operator decides.
 
+On real processes, with one owner behind and one emptied, the command once hung for over two minutes. A damaged leader sends no snapshot, so the entry of a comparison cannot commit there. A comparison now ends after 5 s.
+
 ## The simulator
 
 `DeletionMonitor` sees each range deletion of each store, and demands a complete snapshot or a topology for every document in it. Twelve planted bugs of deletion, rebuild and salvage are caught by scripts.
-`DurabilityMonitor` no longer excuses anything after damage.
+`DurabilityMonitor` used to excuse every node after any damage. We first removed that altogether, and 2 of 900 seeds with forced damage failed: a damaged parent was rebuilt past a split that it had yet to replay.
+It now applies the split first unless it is suspended. Only the child arcs on that node are excused, and only if they report their lost entries.
 
 - Wrong guess: that the injector could simply spare one owner of each arc. 4 of 1,000 seeds then failed. In the two that we read, the spared owner had left the arc or fallen behind the retained log.
   So the injector is unchanged, and an operator salvages the stopped arcs. With damage forced on all owners, 250 seeds needed 66 salvages, and one emptied a range.
 - The monitor's only alarm in those 1,000 seeds was false. A starting node writes its first batch before the monitor has seen its topology.
+- One damaged node can stop an arc, if both other owners have skipped its split (1 of 2,000 seeds). They retain the documents, and the operator salvages that arc too.
 - The monitor first excused every deletion inside a retained range, and so missed a planted bug. It now excuses only those that a replica applies.
 
 ## Open

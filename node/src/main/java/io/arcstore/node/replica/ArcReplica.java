@@ -220,11 +220,12 @@ public final class ArcReplica {
             return !isClosed && state.appliedIndex() >= minSnapshotIndex;
         }
         observeCommit(state.appliedIndex(), state.appliedTerm());
-        if (getIntegrity() != Integrity.INTACT) {
-            return state.appliedIndex() >= machine.getAppliedIndex();
-        }
         // Entries that are committed but not applied may include a split, whose child arcs have acknowledged entries
         // here.
+        if (getIntegrity() != Integrity.INTACT) {
+            boolean skipsSplit = state.arc().splitEpoch() > machine.getArc().splitEpoch();
+            return state.appliedIndex() >= machine.getAppliedIndex() && (!skipsSplit || isAppliedOrSuspended());
+        }
         return state.appliedIndex() > raft.getLog().getCommitIndex() && isAppliedOrSuspended();
     }
 

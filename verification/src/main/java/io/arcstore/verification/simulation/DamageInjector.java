@@ -25,11 +25,11 @@ import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /** Makes intervals unreadable, as damage beyond parity does, and starts scrubs. It damages a position only while that is intact on every other node. */
 final class DamageInjector {
     private static final long SCRUB_TIMEOUT_NANOS = 10 * SECOND;
+    private static final long POLL_INTERVAL_NANOS = 50 * MILLISECOND;
 
     private static final Interval WHOLE_KEY_PREFIX = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
 
@@ -37,7 +37,8 @@ final class DamageInjector {
     private final RandomSource random;
     private final SimulatedClient client;
     private final long maxIntervalNanos;
-    private boolean isLimitedToMinority = true;
+    private boolean isLimitedToMinority;
+    private boolean hasStoppedAnArc;
     private boolean isStopped;
 
     DamageInjector(SimulatedCluster cluster, RandomSource random) {
@@ -50,14 +51,14 @@ final class DamageInjector {
     /** Unless {@code isLimitedToMinority}, all owners of an arc can be damaged at once. */
     void start(boolean isLimitedToMinority) {
         this.isLimitedToMinority = isLimitedToMinority;
+        pollStoppedArcs();
         scheduleStep();
     }
 
     void checkNoLoss() {
         Coverage coverage = cluster.getEnvironment().coverage();
-        if (isLimitedToMinority
-                && coverage.getCount("read_data_damaged") + coverage.getCount("write_data_damaged") > 0) {
-            throw new AssertionError("a request ended with DATA_DAMAGED, although only one node was damaged");
+        if (!hasStoppedAnArc && coverage.getCount("read_data_damaged") + coverage.getCount("write_data_damaged") > 0) {
+            throw new AssertionError("a request ended with DATA_DAMAGED, although no arc needed an operator");
         }
     }
 
@@ -78,35 +79,53 @@ final class DamageInjector {
     }
 
     /**
-     * Acts as the operator for the arcs that no owner has whole. Returns whether that has emptied a range, which takes owners that
-     * are behind the retained log or a split. A history cannot express that, so no read may follow.
+     * Acts as the operator for the arcs that need one. Returns whether that has emptied a range, which takes owners that are behind
+     * the retained log or a split. A history cannot express that, so no read may follow.
      */
     boolean salvageArcs() {
-        if (isLimitedToMinority) {
-            return false;
-        }
-        cluster.waitUntil("no replica is damaged", () -> {
-            cluster.runFor(SECOND);
+        cluster.waitUntil("no arc needs an operator", () -> {
+            if (cluster.getNodes().stream().noneMatch(node -> hasStoppedArc(node, /* isEstablished= */ false))) {
+                return true;
+            }
             for (SimulatedNode node : cluster.getNodes()) {
-                if (hasReplica(node, integrity -> integrity == Integrity.UNREPAIRABLE)) {
+                if (hasStoppedArc(node, /* isEstablished= */ true)) {
                     cluster.getEnvironment().coverage().increment("salvages");
                     cluster.getOperator()
                             .callNode(node.getId(), new ScrubRequest.RepairDamage(/* acceptsLoss= */ true))
                             .awaitCompletion();
                 }
             }
-            return cluster.getNodes().stream()
-                    .noneMatch(node -> hasReplica(node, integrity -> integrity != Integrity.INTACT));
+            cluster.runFor(SECOND);
+            return false;
         });
         return cluster.getNodes().stream()
                 .flatMap(node -> node.getProcess().getStatus().counters().stream())
                 .anyMatch(counter -> counter.name().equals("emptied_ranges") && counter.value() > 0);
     }
 
-    private boolean hasReplica(SimulatedNode node, Predicate<Integrity> condition) {
+    /**
+     * Damage on one node may stop only an arc whose other owners have all skipped its split. Unless {@code isEstablished}, a replica
+     * also counts while it still looks for an intact owner.
+     */
+    private boolean hasStoppedArc(SimulatedNode node, boolean isEstablished) {
         return cluster.getInspector().listReplicas(node.getId()).stream()
-                .map(ArcReplica::getIntegrity)
-                .anyMatch(condition);
+                .filter(replica -> isEstablished
+                        ? replica.getIntegrity() == Integrity.UNREPAIRABLE
+                        : replica.getIntegrity() != Integrity.INTACT)
+                .anyMatch(replica -> !isLimitedToMinority || isOnlyReplica(replica));
+    }
+
+    private boolean isOnlyReplica(ArcReplica replica) {
+        return cluster.getNodeIds().stream()
+                .map(nodeId -> cluster.getInspector().findReplica(nodeId, replica.getArcId()))
+                .noneMatch(other -> other != null && !other.equals(replica) && other.findMachine() != null);
+    }
+
+    private void pollStoppedArcs() {
+        hasStoppedAnArc = cluster.getNodes().stream().anyMatch(node -> hasStoppedArc(node, /* isEstablished= */ false));
+        if (!hasStoppedAnArc) {
+            cluster.getEnvironment().events().schedule(POLL_INTERVAL_NANOS, this::pollStoppedArcs);
+        }
     }
 
     private void runStep(SimulatedNode node) {

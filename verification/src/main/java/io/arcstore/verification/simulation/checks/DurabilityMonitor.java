@@ -5,6 +5,7 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.Node;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.Integrity;
 import io.arcstore.node.wal.WalRecord.SplitOrigin;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.raft.Membership;
@@ -34,6 +35,9 @@ final class DurabilityMonitor {
         /** The highest index of a snapshot that was sent to the node. */
         long snapshotIndex;
 
+        /** Whether the node rebuilt a damaged replica while this one awaited the replay of its split. */
+        boolean maySkipSplit;
+
         /** A topology before this epoch does not release the node from the promise. */
         long epoch;
     }
@@ -60,17 +64,29 @@ final class DurabilityMonitor {
         } else if (envelope.message() instanceof PeerMessage.SnapshotRequest request) {
             // The snapshot replaces the entries, and a crash may come between their deletion and its installation.
             getPromise(envelope.senderId(), request.arcId()).index = 0;
+            observeRebuild(envelope.senderId(), request.arcId());
         } else if (envelope.message() instanceof PeerMessage.SnapshotChunk chunk) {
             Promise promise = getPromise(envelope.receiverId(), chunk.arcId());
             promise.snapshotIndex = Math.max(promise.snapshotIndex, chunk.snapshotIndex());
         }
     }
 
+    /** A parent that cannot replay its split cannot recreate its child arcs. They must report the loss of their entries. */
+    private void observeRebuild(String nodeId, long arcId) {
+        ArcReplica parent = cluster.getInspector().findReplica(nodeId, arcId);
+        if (parent != null && parent.getIntegrity() != Integrity.INTACT) {
+            getPromises(nodeId)
+                    .forEach((childId, promise) ->
+                            promise.maySkipSplit |= cluster.getInspector().findReplica(nodeId, childId) == null);
+        }
+    }
+
     private void observeConsensus(String nodeId, ArcReplica replica, RaftMessage message) {
         Promise promise = getPromise(nodeId, replica.getArcId());
         RaftLog log = replica.getRaft().getLog();
-        long reportedIndex =
-                promise.index < promise.snapshotIndex ? log.getLostEnd().index() : 0;
+        long reportedIndex = promise.maySkipSplit || promise.index < promise.snapshotIndex
+                ? log.getLostEnd().index()
+                : 0;
         if (Math.max(log.getLastIndex(), reportedIndex) < promise.index) {
             throw new AssertionError(nodeId + " has lost the acknowledged entry " + promise.index + " of arc "
                     + replica.getArcId() + "; its log ends at " + log.getLastIndex());
@@ -95,6 +111,7 @@ final class DurabilityMonitor {
                 && accepted.matchIndex() > getFirstIndex(replica)
                 && Math.min(accepted.matchIndex(), accepted.commitIndex()) == log.getLastIndex()) {
             promise.index = accepted.matchIndex();
+            promise.maySkipSplit = false;
             promise.epoch = membership.epoch();
         }
         Node process = cluster.getNode(nodeId).getProcess().getEndpoint();
