@@ -8,7 +8,6 @@ import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.node.state.Integrity;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -78,7 +77,8 @@ public final class ErrorResponses {
     /** Refuses a request that needs damaged documents. Unless they are lost, its sender retries, at other owners too. */
     public Outcome.Refused describeDamage(long arcId) {
         ArcReplica replica = replicas.find(arcId);
-        return replica != null && replica.getIntegrity() == Integrity.UNREPAIRABLE
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        return machine != null && machine.getDamage().isLossCertain()
                 ? new Outcome.Refused(
                         ErrorCode.DATA_DAMAGED,
                         "the request needs a damaged key range of arc " + arcId

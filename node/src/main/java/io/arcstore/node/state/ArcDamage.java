@@ -18,6 +18,11 @@ public final class ArcDamage {
         return isUnrepairable && !isRebuilding ? Integrity.UNREPAIRABLE : Integrity.DAMAGED;
     }
 
+    /** Returns whether a request should fail for good. A frozen replica may not know yet that another one is salvaged. */
+    public boolean isLossCertain() {
+        return getIntegrity() == Integrity.UNREPAIRABLE && !isFrozen;
+    }
+
     /** Returns whether the replica applies no entry, for any cause. */
     public boolean isSuspended() {
         return isNextEntryUnreadable || isStopped();
