@@ -19,6 +19,11 @@ public final class Counters {
     }
 
     @SuppressWarnings("EnumOrdinal")
+    public long getValue(Counter counter) {
+        return values[counter.ordinal()];
+    }
+
+    @SuppressWarnings("EnumOrdinal")
     public List<CounterValue> getValues() {
         return Stream.of(Counter.values())
                 .map(counter -> new CounterValue(counter.name().toLowerCase(Locale.ROOT), values[counter.ordinal()]))

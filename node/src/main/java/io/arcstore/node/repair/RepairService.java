@@ -84,7 +84,7 @@ public final class RepairService {
     }
 
     public void onScrubRequest(ScrubRequest request, Consumer<Response> responder) {
-        long bytesPerSecond = context.topology().get().getSettings().migrationBytesPerSecond();
+        long bytesPerSecond = scrubber.getRequestedBytesPerSecond();
         switch (request) {
             case ScrubRequest.VerifyFiles _ -> scrubber.verifyFiles(bytesPerSecond, responder);
             case ScrubRequest.CompareReplicas compare ->

@@ -23,6 +23,14 @@ final class Scrubber {
     /** The pause after a comparison that an owner could not take part in. */
     private static final long COMPARISON_RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+    /** A node is busy from this many reads in one {@link #LOAD_WINDOW_NANOS}. */
+    private static final int MIN_BUSY_READ_COUNT = 100;
+
+    private static final long LOAD_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The limit of a requested scrub on a busy node. */
+    private static final long BUSY_BYTES_PER_SECOND = 32 << 20;
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final SequencedSet<Long> dueArcIds = new LinkedHashSet<>();
@@ -31,11 +39,15 @@ final class Scrubber {
     private long nextComparisonNanos;
     private long lastCheckMillis;
     private boolean isComparing;
+    private long loadWindowStartNanos;
+    private long readCountAtWindowStart;
+    private boolean isBusy;
 
     Scrubber(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
         this.replicas = replicas;
         this.nextComparisonNanos = context.getNanos();
+        this.loadWindowStartNanos = nextComparisonNanos;
         this.nextCheckNanos = nextComparisonNanos + CHECK_INTERVAL_NANOS;
         this.nextVerificationNanos = nextCheckNanos;
         this.lastCheckMillis = context.scheduler().getWallClockMillis();
@@ -43,6 +55,13 @@ final class Scrubber {
 
     void runMaintenance() {
         long nowNanos = context.getNanos();
+        if (nowNanos - loadWindowStartNanos >= LOAD_WINDOW_NANOS) {
+            long readCount = context.counters().getValue(Counter.READS)
+                    + context.counters().getValue(Counter.READ_CONFIRMATIONS);
+            isBusy = readCount - readCountAtWindowStart >= MIN_BUSY_READ_COUNT;
+            readCountAtWindowStart = readCount;
+            loadWindowStartNanos = nowNanos;
+        }
         if (nowNanos - nextVerificationNanos >= 0) {
             nextVerificationNanos = nowNanos + VERIFICATION_INTERVAL_NANOS;
             verifyFiles(BACKGROUND_BYTES_PER_SECOND, _ -> {});
@@ -54,6 +73,12 @@ final class Scrubber {
         if (!isComparing && !dueArcIds.isEmpty() && nowNanos - nextComparisonNanos >= 0) {
             compareDueArc(dueArcIds.removeFirst());
         }
+    }
+
+    /** Returns the rate of a step of {@code cluster scrub} that starts now. */
+    long getRequestedBytesPerSecond() {
+        long limit = context.topology().get().getSettings().migrationBytesPerSecond();
+        return isBusy ? Math.min(limit, BUSY_BYTES_PER_SECOND) : limit;
     }
 
     void verifyFiles(long bytesPerSecond, Consumer<Response> callback) {
