@@ -88,6 +88,15 @@ free space that vanished without the store having written it. The node's own log
 
 **Open:** if an admitted write stays blocked, the test's filler never stops, and any ballast ends. With 5 s of extra filling, 1 of 7 runs were stuck that way.
 
+## A load that outran its compactions
+
+Loading 25 GB of JSON per node ended with `DISK_FULL` at 18 GB, although the tables settled at 8.5 GiB. There were two causes.
+
+- A running compaction keeps every table that others replace meanwhile, and its own output counted twice, as used space and in the reserve. On 1,900 MiB of tmpfs the store
+  was refused at 1,272 MiB of tables, with 287 MiB of such files. With that debt counted as spare, the same load ended with 133 MiB to spare. One run each.
+- That swing is only 15% of a disk, and we could not reproduce the rest on a file system of the node's own. The real machines had 32 GB free on a volume of 252 GB. Memtables, compactions and the
+  backlog at which the writer slows down were sized by the volume, so the top levels could reach 15 GB, and the ballast took 8. They now follow the node's own space.
+
 ## The planner
 
 Each node reports a capacity: the logical size at which it would be full. Free space would be the wrong input, because it lags a move by a compaction, and a share of the
