@@ -21,8 +21,10 @@ import java.util.stream.Stream;
  * Damage to all owners hits a different document on each. Those documents hold random text, which compression leaves as it is, so a search finds them without knowledge of the file formats.
  */
 final class DamageInjector {
-    /** More than a block of a table, so that no block holds two of the documents. */
-    private static final int TEXT_LENGTH = 32 << 10;
+    private static final int LOG_TEXT_LENGTH = 32 << 10;
+
+    /** More than a block, so that no block holds two of the documents, and too long for a dictionary, which would hide the text. */
+    private static final int TABLE_TEXT_LENGTH = 256 << 10;
 
     private static final int MAX_DAMAGED_TABLES = 3;
 
@@ -86,8 +88,8 @@ final class DamageInjector {
     }
 
     private void damageRandomOffsets(Fault fault, List<String> nodeIds) {
-        flushTables(nodeIds, storeMarker("flushed"));
-        String marker = storeMarker("logged");
+        flushTables(nodeIds, storeMarker("flushed", TABLE_TEXT_LENGTH));
+        String marker = storeMarker("logged", LOG_TEXT_LENGTH);
         findings.recordFault(fault, nodeIds);
         if (fault == Fault.DAMAGE_STOPPED_NODES) {
             processes.killNodes(nodeIds);
@@ -109,7 +111,9 @@ final class DamageInjector {
     }
 
     private void damageAllTables(List<String> ownerIds) {
-        List<String> markers = ownerIds.stream().map(this::storeMarker).toList();
+        List<String> markers = ownerIds.stream()
+                .map(ownerId -> storeMarker(ownerId, TABLE_TEXT_LENGTH))
+                .toList();
         flushTables(ownerIds, markers.getLast());
         killSomeNodes(ownerIds);
         findings.recordFault(Fault.DAMAGE_ALL_TABLES, ownerIds);
@@ -118,7 +122,9 @@ final class DamageInjector {
 
     /** Every owner is killed, before or after its damage, so that each must replay its damaged log. */
     private void damageAllLogs(List<String> ownerIds) {
-        List<String> markers = ownerIds.stream().map(this::storeMarker).toList();
+        List<String> markers = ownerIds.stream()
+                .map(ownerId -> storeMarker(ownerId, LOG_TEXT_LENGTH))
+                .toList();
         killSomeNodes(ownerIds);
         findings.recordFault(Fault.DAMAGE_ALL_LOGS, ownerIds);
         damageMarkers(StoreFiles.LOG_SEGMENTS, ownerIds, markers);
@@ -150,8 +156,8 @@ final class DamageInjector {
     }
 
     /** Stores random text in the child {@code segment} of the root, and returns it. */
-    private String storeMarker(String segment) {
-        String text = Padding.drawText(random, TEXT_LENGTH);
+    private String storeMarker(String segment, int textLength) {
+        String text = Padding.drawText(random, textLength);
         client.writeUntilApplied(
                 root, () -> List.of(Mutation.put(root.getCoordinate() + "/" + segment, "\"" + text + "\"")));
         return text;
