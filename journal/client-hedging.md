@@ -42,3 +42,7 @@ each. Unrelated builds kept the load average at 58 to 73 on 22 cores, and that n
 The five seconds in which a pause began had a p99 of 12 to 24 ms, and the other 25 had 7 to 20 ms. In three of the five, the slowest
 page took 381 to 705 ms, about as long as the failover of writes. The likely cause is a root with an uncommitted write in a
 follower's log: no owner can answer for it before the election.
+
+## Later
+
+The mean latency let one slow node set the delay. [Owner scoring](owner-scoring.md) replaced it with a percentile, and raised the budget to one hedge for 50 reads.

@@ -3,11 +3,11 @@ package io.arcstore.routing;
 import java.util.concurrent.TimeUnit;
 
 /**
- * When an attempt counts as late, and how many late attempts may be hedged. See journal/client-hedging.md.
+ * When an attempt counts as late, and how many late attempts may be hedged. See journal/owner-scoring.md.
  *
- * <p>The delay follows the 90th percentile of the results and probe results that reads have used. A slow node loses against the hedge and is
- * then avoided, so it does not raise the delay, while a slow cluster does. The delay also grows as the budget is spent, which
- * reserves the budget for the latest attempts.
+ * <p>The delay follows the 90th percentile of the results and probe results that reads have used. A slow node
+ * loses against the hedge and is then avoided, so it does not raise the delay, while a slow cluster does. The delay
+ * also grows as the budget is spent, which reserves the budget for the latest attempts.
  */
 final class HedgePolicy {
     private static final double MIN_PERCENTILE_NANOS = TimeUnit.MICROSECONDS.toNanos(2400);

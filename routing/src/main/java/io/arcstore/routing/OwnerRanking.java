@@ -22,8 +22,8 @@ final class OwnerRanking {
     private static final double HEDGING_MARGIN = 0.008;
 
     // The returning margin varies by arc, so that the load of a recovered node rises in steps while its score decays.
-    private static final double RETURNING_MARGIN_STEP = 0.003;
-    private static final int RETURNING_STEP_COUNT = 8;
+    private static final double RETURNING_MARGIN_STEP = 0.002;
+    private static final int RETURNING_STEP_COUNT = 11;
 
     private OwnerRanking() {}
 
@@ -82,7 +82,7 @@ final class OwnerRanking {
     }
 
     private static double getReturningMargin(Route route) {
-        return RETURNING_MARGIN_STEP * (1 + Math.floorMod(route.arc.id() * 31 / 7, RETURNING_STEP_COUNT));
+        return RETURNING_MARGIN_STEP * (1 + Math.floorMod(route.arc.id(), RETURNING_STEP_COUNT));
     }
 
     /** Returns the cost of a probe, which needs no disk, to the peer at {@code index} of the read order of {@code route}. */
