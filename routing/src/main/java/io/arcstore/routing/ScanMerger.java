@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ final class ScanMerger {
     private final Comparator<Position> order;
 
     /** In the order in which the scan enters them. */
-    private final List<Arc> unreadPartitions;
+    private final List<Arc> unreadPartitions = new ArrayList<>();
 
     /** The rest of the scan of each stripe that has more than the share that it was asked for. */
     private final Map<Long, Scan> remainders = new HashMap<>();
@@ -42,10 +41,12 @@ final class ScanMerger {
     ScanMerger(Scan scan, List<Arc> partitions) {
         this.scan = scan;
         this.order = scan.isDescending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
-        this.unreadPartitions = partitions.stream()
-                .filter(partition -> partition.extent().overlaps(scan.interval()))
-                .sorted(Comparator.comparing(this::getEntryPoint, order))
-                .collect(Collectors.toCollection(ArrayList::new));
+        for (Arc partition : partitions) {
+            if (partition.extent().overlaps(scan.interval())) {
+                unreadPartitions.add(partition);
+            }
+        }
+        sortUnreadPartitions();
     }
 
     /**
@@ -102,7 +103,7 @@ final class ScanMerger {
                 && result.documents().size() == part.limit()) {
             remainders.put(partition.id(), scan.withInterval(part.interval()).continueAfter(getLastPosition(result)));
             unreadPartitions.add(partition);
-            unreadPartitions.sort(Comparator.comparing(this::getEntryPoint, order));
+            sortUnreadPartitions();
         } else if (result.hasMore()) {
             Position end = result.documents().isEmpty()
                     ? getEntryPoint(partition)
@@ -149,6 +150,10 @@ final class ScanMerger {
                 .sum();
     }
 
+    private void sortUnreadPartitions() {
+        unreadPartitions.sort((first, second) -> order.compare(getEntryPoint(first), getEntryPoint(second)));
+    }
+
     private void truncateAt(Position point) {
         if (truncation == null || order.compare(point, truncation) < 0) {
             truncation = point;
@@ -165,7 +170,12 @@ final class ScanMerger {
     }
 
     private Position getEntryPoint(Arc partition) {
-        return getStartPoint(clipScan(partition));
+        Scan remainder = remainders.get(partition.id());
+        if (remainder != null) {
+            return getStartPoint(remainder);
+        }
+        Interval interval = scan.interval().intersect(partition.extent().interval());
+        return scan.isDescending() ? interval.end() : interval.start();
     }
 
     private static Position getLastPosition(ScanResult result) {

@@ -3,6 +3,7 @@ package io.arcstore.routing;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.PartitionStep;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates small reads across the partitions of a root in the client, which takes two round trips: the scans, and then the
@@ -56,6 +58,13 @@ final class SplitRootReader {
 
         /** What the last snapshot found empty. */
         Set<PartitionInterval> emptyIntervals = Set.of();
+
+        /** The partitions of the root under {@link #topology}, or null. One that has been split since refuses its scan. */
+        @Nullable
+        List<Arc> partitions;
+
+        @Nullable
+        Topology topology;
     }
 
     SplitRootReader(RouterContext context, RandomGenerator random) {
@@ -124,8 +133,14 @@ final class SplitRootReader {
         }
 
         void start() {
-            List<Arc> partitions =
-                    context.table().findCovering(Interval.ofSubtree(read.plan().root()));
+            QueryState query = read.query();
+            Topology topology = context.table().getTopology();
+            if (query.partitions == null || attemptIndex > 0 || query.topology != topology) {
+                query.topology = topology;
+                query.partitions = context.table()
+                        .findCovering(Interval.ofSubtree(read.plan().root()));
+            }
+            List<Arc> partitions = query.partitions;
             if (partitions == null) {
                 delegateRead();
             } else {
