@@ -40,7 +40,8 @@ On real processes, with one owner behind and one emptied, the command once hung 
 
 `DeletionMonitor` sees each range deletion of each store, and demands a complete snapshot or a topology for every document in it. Twelve planted bugs of deletion, rebuild and salvage are caught by scripts.
 `DurabilityMonitor` used to excuse every node after any damage. We first removed that altogether, and 2 of 900 seeds with forced damage failed: a damaged parent was rebuilt past a split that it had yet to replay.
-It now applies the split first unless it is suspended. Only the child arcs on that node are excused, and only if they report their lost entries.
+It now applies the split first unless it is suspended. In 3 of another 900, a crash interrupted the installation of a rebuild.
+Only a replica in a rebuild and its unopened child arcs are now excused, and only if they report their lost entries.
 
 - Wrong guess: that the injector could simply spare one owner of each arc. 4 of 1,000 seeds then failed. In the two that we read, the spared owner had left the arc or fallen behind the retained log.
   So the injector is unchanged, and an operator salvages the stopped arcs. With damage forced on all owners, 250 seeds needed 66 salvages, and one emptied a range.

@@ -35,8 +35,8 @@ final class DurabilityMonitor {
         /** The highest index of a snapshot that was sent to the node. */
         long snapshotIndex;
 
-        /** Whether the node rebuilt a damaged replica while this one awaited the replay of its split. */
-        boolean maySkipSplit;
+        /** Whether this replica, or a parent whose split it awaits, is being rebuilt after damage. */
+        boolean mayReportLoss;
 
         /** A topology before this epoch does not release the node from the promise. */
         long epoch;
@@ -71,20 +71,23 @@ final class DurabilityMonitor {
         }
     }
 
-    /** A parent that cannot replay its split cannot recreate its child arcs. They must report the loss of their entries. */
+    /**
+     * A damaged replica acknowledges entries while its snapshot arrives, and a crash can interrupt the installation. If it cannot replay a
+     * split, it cannot recreate its child arcs either. Each of them must then report the loss of its entries.
+     */
     private void observeRebuild(String nodeId, long arcId) {
-        ArcReplica parent = cluster.getInspector().findReplica(nodeId, arcId);
-        if (parent != null && parent.getIntegrity() != Integrity.INTACT) {
+        ArcReplica damaged = cluster.getInspector().findReplica(nodeId, arcId);
+        if (damaged != null && damaged.getIntegrity() != Integrity.INTACT) {
             getPromises(nodeId)
-                    .forEach((childId, promise) ->
-                            promise.maySkipSplit |= cluster.getInspector().findReplica(nodeId, childId) == null);
+                    .forEach((promisedId, promise) -> promise.mayReportLoss |=
+                            promisedId == arcId || cluster.getInspector().findReplica(nodeId, promisedId) == null);
         }
     }
 
     private void observeConsensus(String nodeId, ArcReplica replica, RaftMessage message) {
         Promise promise = getPromise(nodeId, replica.getArcId());
         RaftLog log = replica.getRaft().getLog();
-        long reportedIndex = promise.maySkipSplit || promise.index < promise.snapshotIndex
+        long reportedIndex = promise.mayReportLoss || promise.index < promise.snapshotIndex
                 ? log.getLostEnd().index()
                 : 0;
         if (Math.max(log.getLastIndex(), reportedIndex) < promise.index) {
@@ -111,7 +114,7 @@ final class DurabilityMonitor {
                 && accepted.matchIndex() > getFirstIndex(replica)
                 && Math.min(accepted.matchIndex(), accepted.commitIndex()) == log.getLastIndex()) {
             promise.index = accepted.matchIndex();
-            promise.maySkipSplit = false;
+            promise.mayReportLoss &= replica.getIntegrity() != Integrity.INTACT;
             promise.epoch = membership.epoch();
         }
         Node process = cluster.getNode(nodeId).getProcess().getEndpoint();
