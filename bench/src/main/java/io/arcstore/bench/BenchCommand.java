@@ -12,6 +12,7 @@ import io.arcstore.bench.fleet.EpochsCommand;
 import io.arcstore.bench.fleet.FloorCommand;
 import io.arcstore.bench.fleet.MergeCommand;
 import io.arcstore.bench.fleet.WatchCommand;
+import io.arcstore.bench.heavy.HeavyUsersCommand;
 import io.arcstore.bench.operations.OperationsCommand;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
@@ -42,6 +43,7 @@ import tools.jackson.core.JacksonException;
         sortOptions = false,
         subcommands = {
             OperationsCommand.class,
+            HeavyUsersCommand.class,
             MergeCommand.class,
             WatchCommand.class,
             EpochsCommand.class,
