@@ -1,6 +1,8 @@
 package io.arcstore.client;
 
+import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.routing.RequestSender;
 import io.arcstore.routing.Router;
@@ -21,12 +23,15 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
 
     private final EventLoop eventLoop;
     private final Connector connector;
+    private final Hello hello;
     private final Router router;
     private final SubmissionQueue submissions;
     private final long maxQueuedRequests;
     private final Map<String, NodeConnection> connections = new HashMap<>();
 
-    ClientLoop(EventLoop eventLoop, Connector connector, ClientOptions options) {
+    ClientLoop(EventLoop eventLoop, Connector connector, ClientOptions options, ReadClass readClass) {
+        this.hello = new Hello.Client(
+                options.token(), readClass, options.readTimeout().toMillis());
         this.eventLoop = eventLoop;
         this.connector = connector;
         this.submissions = new SubmissionQueue(this);
@@ -57,8 +62,7 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
     public void send(String address, @Nullable String nodeId, long callId, Request request) {
         NodeConnection connection = connections.get(address);
         if (connection == null) {
-            connection = new NodeConnection(
-                    address, connector.getHello(), router, eventLoop, () -> connections.remove(address));
+            connection = new NodeConnection(address, hello, router, eventLoop, () -> connections.remove(address));
             connections.put(address, connection);
             connector.openSocket(address, eventLoop, connection);
         }

@@ -1,7 +1,6 @@
 package io.arcstore.client;
 
 import io.arcstore.protocol.wire.Frames;
-import io.arcstore.protocol.wire.Hello;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelInitializer;
@@ -29,7 +28,6 @@ final class Connector implements AutoCloseable {
 
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
-    private final Hello hello;
     private final @Nullable ClientTls tls;
     private final ExecutorService resolver =
             Executors.newFixedThreadPool(RESOLVER_THREAD_COUNT, new DefaultThreadFactory("arcstore-resolver", true));
@@ -39,12 +37,7 @@ final class Connector implements AutoCloseable {
             InetSocketAddress remote, @Nullable SslContext context) {}
 
     Connector(ClientOptions options) {
-        this.hello = new Hello.Client(options.token());
         this.tls = options.caFile() == null ? null : new ClientTls(options.caFile());
-    }
-
-    Hello getHello() {
-        return hello;
     }
 
     /** Attaches {@code connection} to a new socket, or closes it. Neither happens before this method returns. */

@@ -37,13 +37,26 @@ final class LoopAffinity {
     /** Of two concurrent calls the older topology may win, until the newer one is offered again. */
     void offerTopology(@Nullable Topology topology) {
         Assignment current = assignment;
-        if (loopCount > 1
-                && topology != null
-                && (current == null || topology.getEpoch() > current.topology().getEpoch())) {
+        if (topology != null
+                && (current == null
+                        || isNewer(topology, current.topology())
+                        || topology.getHistory().supersedes(current.topology().getHistory()))) {
             Map<String, Integer> memberIndexes = new HashMap<>();
             topology.getCluster().members().forEach(member -> memberIndexes.put(member.id(), memberIndexes.size()));
             assignment = new Assignment(topology, memberIndexes);
         }
+    }
+
+    /** The epochs of divergent histories cannot be compared. */
+    static boolean isNewer(Topology topology, Topology other) {
+        return topology.getEpoch() > other.getEpoch()
+                && !topology.getHistory().divergesFrom(other.getHistory());
+    }
+
+    @Nullable
+    Topology findTopology() {
+        Assignment current = assignment;
+        return current == null ? null : current.topology();
     }
 
     /** Returns the index of the loop for a call to {@code coordinate}, or of any loop for null. */
@@ -60,7 +73,7 @@ final class LoopAffinity {
     private int findAssignedLoop(@Nullable String coordinate) {
         Assignment current = assignment;
         int randomLoop = ThreadLocalRandom.current().nextInt(loopCount);
-        if (current == null || coordinate == null) {
+        if (loopCount == 1 || current == null || coordinate == null) {
             return randomLoop;
         }
         Topology topology = current.topology();

@@ -6,7 +6,9 @@ import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.CapturedArc;
@@ -32,17 +34,24 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Admits calls up to the in-flight limit, and passes each to one of its event loops. */
+/**
+ * Admits calls up to the in-flight limit, and passes each to one of its event loops. Large requests and results have loops of
+ * their own, and so their own connections and scores of nodes: a page waits neither behind them in a socket nor for their decoding.
+ */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NettyClient implements ArcstoreClient {
     private static final int ALWAYS_ADMITTED_CALLS = 16_384;
     private static final int TIMEOUT_PER_MAX_DELAY = 20;
+
+    private static final int MAX_SMALL_WRITE_BYTES = 64 << 10;
 
     private final ClientOptions options;
     private final long readTimeoutNanos;
     private final Connector connector;
     private final EventLoopGroup group;
     private final List<ClientLoop> loops;
+    private final List<ClientLoop> bulkLoops;
+    private final AtomicInteger bulkCallCount = new AtomicInteger();
     private final LoopAffinity affinity;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -53,37 +62,60 @@ final class NettyClient implements ArcstoreClient {
         this.readTimeoutNanos = options.readTimeout().toNanos();
         this.connector = new Connector(options);
         this.group = new MultiThreadIoEventLoopGroup(
-                options.ioThreadCount(), new DefaultThreadFactory("arcstore-client", true), NioIoHandler.newFactory());
+                2 * options.ioThreadCount(),
+                new DefaultThreadFactory("arcstore-client", true),
+                NioIoHandler.newFactory());
 
-        this.loops = Stream.generate(() -> new ClientLoop(group.next(), connector, options))
-                .limit(options.ioThreadCount())
-                .toList();
+        this.loops = createLoops(ReadClass.SMALL);
+        this.bulkLoops = createLoops(ReadClass.LARGE);
         this.affinity = new LoopAffinity(
                 loops.size(), index -> loops.get(index).getSubmissions().getDelayNanos());
     }
 
+    private List<ClientLoop> createLoops(ReadClass readClass) {
+        return Stream.generate(() -> new ClientLoop(group.next(), connector, options, readClass))
+                .limit(options.ioThreadCount())
+                .toList();
+    }
+
+    /** The size of a result is unknown, so a read starts as a small one, and is repeated on a bulk loop if a node refuses that. */
     @Override
     public CompletableFuture<Page> readAsync(String coordinate, List<Subring> subrings) {
         Objects.requireNonNull(coordinate, "coordinate");
         List<Subring> copy = List.copyOf(subrings);
-        return submitCall(
-                coordinate,
-                (router, call) -> router.read(coordinate, copy, readTimeoutNanos, call::setResult, call::setFailure));
+        return submitCall(selectLoop(coordinate), (router, call) -> {
+            long startNanos = System.nanoTime();
+            router.read(coordinate, copy, readTimeoutNanos, call::setResult, failure -> {
+                if (failure.getCode() != ErrorCode.TOO_LARGE) {
+                    call.setFailure(failure);
+                    return;
+                }
+                long timeoutNanos = Math.max(0, readTimeoutNanos - (System.nanoTime() - startNanos));
+                call.continueOn(
+                        selectBulkLoop(),
+                        (bulkRouter, bulkCall) -> bulkRouter.read(
+                                coordinate, copy, timeoutNanos, bulkCall::setResult, bulkCall::setFailure));
+            });
+        });
     }
 
     @Override
     public CompletableFuture<Long> batchAsync(List<Operation> operations) {
         List<Operation> copy = List.copyOf(operations);
         return submitCall(
-                copy.isEmpty() ? null : copy.get(0).coordinate(),
+                isLarge(copy)
+                        ? selectBulkLoop()
+                        : selectLoop(copy.isEmpty() ? null : copy.get(0).coordinate()),
                 (router, call) ->
                         router.write(copy, options.writeTimeout().toNanos(), call::setResult, call::setFailure));
     }
 
     @Override
     public CompletableFuture<ExportPage> exportPageAsync(@Nullable String coordinate, @Nullable String cursor) {
-        return submitCall((router, call) ->
-                router.exportPage(coordinate, cursor, readTimeoutNanos, call::setResult, call::setFailure));
+        return submitCall(
+                selectBulkLoop(),
+                (router, call) ->
+                        router.exportPage(coordinate, cursor, readTimeoutNanos, call::setResult, call::setFailure));
     }
 
     @Override
@@ -116,7 +148,12 @@ final class NettyClient implements ArcstoreClient {
 
     @Override
     public CompletableFuture<Response> callNodeAsync(String node, Request request, Duration timeout) {
-        return submitCall((router, call) -> router.callNode(node, request, timeout.toNanos(), call::setResult));
+        boolean isRead = request instanceof BackupRequest.ReadCapturedArc
+                || request instanceof Request.Read
+                || request instanceof Request.TentativeRead;
+        return submitCall(
+                isRead ? selectBulkLoop() : selectLoop(null),
+                (router, call) -> router.callNode(node, request, timeout.toNanos(), call::setResult));
     }
 
     @Override
@@ -139,7 +176,7 @@ final class NettyClient implements ArcstoreClient {
     @Override
     public void close() {
         if (!isClosed.getAndSet(true)) {
-            loops.forEach(loop -> loop.defer(loop::close));
+            Stream.concat(loops.stream(), bulkLoops.stream()).forEach(loop -> loop.defer(loop::close));
             group.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(terminated -> connector.close());
         }
         if (!Futures.isIoThread()) {
@@ -166,14 +203,39 @@ final class NettyClient implements ArcstoreClient {
                 call::setFailure));
     }
 
-    private <T> CompletableFuture<T> submitCall(BiConsumer<Router, AdmittedCall<T>> starter) {
-        return submitCall(null, starter);
+    /** Shares the newest topology among the loops, because one that has been idle may know no node that still exists. */
+    private void exchangeTopology(Router router) {
+        Topology own = router.findTopology();
+        Topology shared = affinity.findTopology();
+        if (shared != null && (own == null || LoopAffinity.isNewer(shared, own))) {
+            router.adoptTopology(shared);
+        } else {
+            affinity.offerTopology(own);
+        }
     }
 
-    private <T> CompletableFuture<T> submitCall(
-            @Nullable String coordinate, BiConsumer<Router, AdmittedCall<T>> starter) {
-        ClientLoop loop = loops.get(affinity.selectLoop(coordinate));
-        AdmittedCall<T> call = new AdmittedCall<>(loop.getRouter(), starter);
+    private static boolean isLarge(List<Operation> operations) {
+        long byteCount = 0;
+        for (Operation operation : operations) {
+            byteCount += operation.json().length;
+        }
+        return byteCount > MAX_SMALL_WRITE_BYTES;
+    }
+
+    private ClientLoop selectLoop(@Nullable String coordinate) {
+        return loops.get(affinity.selectLoop(coordinate));
+    }
+
+    private ClientLoop selectBulkLoop() {
+        return bulkLoops.get(Math.floorMod(bulkCallCount.getAndIncrement(), bulkLoops.size()));
+    }
+
+    private <T> CompletableFuture<T> submitCall(BiConsumer<Router, AdmittedCall<T>> starter) {
+        return submitCall(selectLoop(null), starter);
+    }
+
+    private <T> CompletableFuture<T> submitCall(ClientLoop loop, BiConsumer<Router, AdmittedCall<T>> starter) {
+        AdmittedCall<T> call = new AdmittedCall<>(new CompletableFuture<>(), loop.getRouter(), starter);
         int callCount = inFlightCount.incrementAndGet();
         if (callCount > options.maxInFlightRequests()) {
             call.setFailure(new ArcstoreException(
@@ -191,11 +253,12 @@ final class NettyClient implements ArcstoreClient {
 
     /** A call that counts as in flight until the router ends it, also if its future is cancelled. */
     private final class AdmittedCall<T> extends SubmissionQueue.Submission {
-        private final CompletableFuture<T> future = new CompletableFuture<>();
+        private final CompletableFuture<T> future;
         private final Router router;
         private final BiConsumer<Router, AdmittedCall<T>> starter;
 
-        AdmittedCall(Router router, BiConsumer<Router, AdmittedCall<T>> starter) {
+        AdmittedCall(CompletableFuture<T> future, Router router, BiConsumer<Router, AdmittedCall<T>> starter) {
+            this.future = future;
             this.router = router;
             this.starter = starter;
         }
@@ -207,12 +270,18 @@ final class NettyClient implements ArcstoreClient {
 
         @Override
         void startCall() {
-            affinity.offerTopology(router.findTopology());
+            exchangeTopology(router);
             try {
                 starter.accept(router, this);
             } catch (RuntimeException failure) {
                 setFailure(failure);
             }
+        }
+
+        /** Hands this call, with its admission, to {@code loop}. */
+        void continueOn(ClientLoop loop, BiConsumer<Router, AdmittedCall<T>> nextStarter) {
+            exchangeTopology(router);
+            loop.getSubmissions().submitCall(new AdmittedCall<>(future, loop.getRouter(), nextStarter));
         }
 
         void setResult(T result) {

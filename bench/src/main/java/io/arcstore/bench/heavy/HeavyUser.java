@@ -69,8 +69,10 @@ enum HeavyUser {
     void sendRequest(Target target, int threadIndex) throws IOException, InterruptedException {
         switch (this) {
             case NONE -> {}
-            case DEEP_SCAN -> target.readSubrings(DEEP_ROOT, List.of(Subring.of("orders").withLimit(10)));
-            case SELLER_SCAN -> target.readSubrings(SELLER_ROOT, List.of(Subring.of("orders").withLimit(1000)));
+            case DEEP_SCAN ->
+                target.readSubrings(DEEP_ROOT, List.of(Subring.of("orders").withLimit(10)));
+            case SELLER_SCAN ->
+                target.readSubrings(SELLER_ROOT, List.of(Subring.of("orders").withLimit(1000)));
             case LARGE_READ -> target.readSubrings(SELLER_ROOT, ALL_ORDERS);
             case LARGE_WRITE -> target.putDocument("bench_heavy_files/" + threadIndex, Large.DOCUMENT);
             case PATCH -> target.patchDocument(PATCHED_DOCUMENT, ("{\"patcher\":" + threadIndex + "}").getBytes(UTF_8));

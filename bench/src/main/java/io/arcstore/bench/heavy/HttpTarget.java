@@ -73,7 +73,8 @@ final class HttpTarget implements Target, Closeable {
             statusLine = readLine(connection.input());
             for (String line = statusLine; !line.isEmpty(); line = readLine(connection.input())) {
                 if (line.regionMatches(true, 0, LENGTH_HEADER, 0, LENGTH_HEADER.length())) {
-                    bodyLength = Long.parseLong(line.substring(LENGTH_HEADER.length()).strip());
+                    bodyLength = Long.parseLong(
+                            line.substring(LENGTH_HEADER.length()).strip());
                 }
             }
             connection.input().skipNBytes(bodyLength);

@@ -158,7 +158,7 @@ final class BackupSnapshots {
         void start(Scan scan) {
             List<Scan> scans = ArcScanner.clipScans(List.of(scan), retained.arc);
             int keyPrefix = retained.arc.extent().getKeyPrefix();
-            BoundedScan.StoreRead storeRead = (limit, callback) -> {
+            BoundedScan.StoreRead storeRead = (limit, _, callback) -> {
                 if (isRetained()) {
                     retained.snapshot.read(
                             DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, keyPrefix, scans, limit)),

@@ -8,6 +8,7 @@ import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.ReplyBytes;
@@ -35,7 +36,10 @@ final class ReadCoordinator {
     private final CommitPausePolicy commitPausePolicy = new CommitPausePolicy();
 
     /** For each query with a round in progress, the reads that wait for the next round. */
-    private final Map<Query, List<Reader>> waitingReaders = new HashMap<>();
+    private final Map<RoundKey, List<Reader>> waitingReaders = new HashMap<>();
+
+    /** Readers that accept only a small result do not wait for a round that builds a large one. */
+    private record RoundKey(Query query, boolean isSmallOnly) {}
 
     private record Reader(ReplyChannel channel, Consumer<Response> responder) {}
 
@@ -57,26 +61,30 @@ final class ReadCoordinator {
         context.counters().increment(Counter.CROSS_ARC_READS);
         Query query = new Query(
                 Objects.requireNonNull(replicas.find(read.arcId())), Objects.requireNonNull(read.root()), read.scans());
-        List<Reader> waiting = waitingReaders.get(query);
+        RoundKey key = new RoundKey(query, channel.getReadClass() == ReadClass.SMALL);
+        List<Reader> waiting = waitingReaders.get(key);
         if (waiting == null ? waitingReaders.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
             context.counters().increment(Counter.OVERLOAD_REFUSALS);
             responder.accept(Response.ErrorResponse.of(
                     ErrorCode.OVERLOADED, "node " + context.nodeId() + " coordinates too many reads across arcs"));
         } else if (waiting == null) {
-            startRound(query, List.of(new Reader(channel, responder)));
+            startRound(key, List.of(new Reader(channel, responder)));
         } else {
             waiting.add(new Reader(channel, responder));
         }
     }
 
-    private void startRound(Query query, List<Reader> readers) {
+    private void startRound(RoundKey key, List<Reader> readers) {
+        Query query = key.query();
         List<Reader> waiting = new ArrayList<>();
-        waitingReaders.put(query, waiting);
-        ReplyChannel channel = readers.size() == 1 ? readers.getFirst().channel() : ReplyChannel.UNBUFFERED;
+        waitingReaders.put(key, waiting);
+        // A round for small results takes nothing from its channel but the class.
+        ReplyChannel channel =
+                readers.size() == 1 || key.isSmallOnly() ? readers.getFirst().channel() : ReplyChannel.UNBUFFERED;
         new ReadRound(context, services, roundMemory, commitPausePolicy, query, channel, (response, releaseAction) -> {
-                    waitingReaders.remove(query);
+                    waitingReaders.remove(key);
                     if (!waiting.isEmpty()) {
-                        startRound(query, waiting);
+                        startRound(key, waiting);
                     }
                     new Delivery(query, response, releaseAction).sendResponses(readers);
                 })

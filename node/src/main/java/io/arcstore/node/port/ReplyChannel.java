@@ -1,12 +1,27 @@
 package io.arcstore.node.port;
 
+import io.arcstore.protocol.ReadClass;
+import java.util.concurrent.TimeUnit;
+
 /** The connection on which a response will leave. A node builds a large result only when its channel can take it. */
 public interface ReplyChannel {
+    /** The default of a client. */
+    long DEFAULT_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** A channel that holds no output, as for a call of a node to itself. */
     ReplyChannel UNBUFFERED = () -> true;
 
     /** Returns whether the unsent output of this channel, and of all channels together, leaves room for a large response. */
     boolean hasCapacity();
+
+    default ReadClass getReadClass() {
+        return ReadClass.MIXED;
+    }
+
+    /** Returns how long the receiver waits for the result of a read. */
+    default long getReadTimeoutNanos() {
+        return DEFAULT_READ_TIMEOUT_NANOS;
+    }
 
     /** Returns whether no response can arrive any more. */
     default boolean isClosed() {

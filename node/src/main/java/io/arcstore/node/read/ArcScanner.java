@@ -4,13 +4,18 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.node.core.BulkPacer;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.core.PageActivity;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.Keyspace;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.node.store.ScanOutcome;
+import io.arcstore.node.store.SlicedScan;
+import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
@@ -21,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs scans against the applied state of one arc, from the cache if it can. */
@@ -28,16 +34,32 @@ public final class ArcScanner {
     /** A read of a whole arc is a page of an export. This size leaves a medium reservation room for the last document. */
     private static final ScanLimit EXPORT_LIMIT = ScanLimit.stopAfter(1792 << 10);
 
+    /** While the node serves pages, it builds large results at this rate. */
+    private static final long LARGE_RESULT_BYTES_PER_SECOND = 96 << 20;
+
+    /** A slice of 4,096 steps, at the default size of a small reply, takes about as long as the scan of such a reply. */
+    private static final int REPLY_BYTES_PER_STEP = 64;
+
     private final NodeContext context;
     private final ReadMemory memory;
+    private final PageActivity pages;
+    private final BulkPacer pacer;
+    private final int sliceStepCount;
 
     public ArcScanner(NodeContext context) {
         this.context = context;
         this.memory = new ReadMemory(context.scheduler(), context.options().memory());
+        this.pages = new PageActivity(context.scheduler());
+        this.pacer = new BulkPacer(context.scheduler(), pages, LARGE_RESULT_BYTES_PER_SECOND);
+        this.sliceStepCount = (int) (memory.getSmallBytes() / REPLY_BYTES_PER_STEP);
     }
 
     public ReadMemory getMemory() {
         return memory;
+    }
+
+    public PageActivity getPageActivity() {
+        return pages;
     }
 
     /**
@@ -52,31 +74,20 @@ public final class ArcScanner {
             BoundedScan.Caller caller,
             Consumer<List<ScanResult>> onResults) {
         if (root == null) {
-            createScan(
-                            scans,
-                            EXPORT_LIMIT,
-                            caller,
-                            onResults,
-                            (runLimit, callback) ->
-                                    context.store().readSnapshot(createTask(machine, scans, runLimit), callback))
+            new BoundedScan(memory, scans, EXPORT_LIMIT, new ArcRead(machine, null, scans, caller), caller, onResults)
                     .start(memory.getMediumBytes());
             return;
         }
-        List<ScanResult> cached = context.store().scanCache(machine.getKeyspace(), root.getRootHash(), scans);
-        if (cached == null) {
-            createScan(scans, limit, caller, onResults, createRootRead(machine, root, scans))
-                    .start(memory.getSmallBytes());
-        } else if (limit.maxBytes() < ScanLimit.FULL_REPLY.maxBytes()
-                && ReplyBytes.sumResults(cached) > limit.maxBytes()) {
-            caller.onTooLarge();
-        } else {
-            context.counters().increment(Counter.CACHE_HITS);
-            onResults.accept(cached);
-        }
+        scanRoot(machine, root, scans, limit, caller, results -> {
+            if (ReplyBytes.sumResults(results) <= memory.getSmallBytes()) {
+                pages.countSmallRead();
+            }
+            onResults.accept(results);
+        });
     }
 
-    /** Tries to cache what {@code scans} select in {@code root}, if that is small, and then runs {@code onDone}. */
-    public void fillCache(ArcStateMachine machine, Position root, List<Scan> scans, Runnable onDone) {
+    /** Tries to cache what {@code scans} select in {@code root}, if that is small, and then yields a lower bound of its size. */
+    public void fillCache(ArcStateMachine machine, Position root, List<Scan> scans, LongConsumer onDone) {
         BoundedScan.Caller caller = new BoundedScan.Caller() {
             @Override
             public ReplyChannel getChannel() {
@@ -85,50 +96,104 @@ public final class ArcScanner {
 
             @Override
             public void onRefused(ErrorCode code, String reason) {
-                onDone.run();
+                onDone.accept(0);
+            }
+
+            @Override
+            public void onTooLarge(long minBytes) {
+                onDone.accept(minBytes);
             }
 
             @Override
             public void onUnreadable() {
-                onDone.run();
+                onDone.accept(0);
             }
         };
-        scan(
+        scanRoot(
                 machine,
                 root,
                 scans,
                 new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), memory.getSmallBytes()),
                 caller,
-                _ -> onDone.run());
+                results -> onDone.accept(ReplyBytes.sumResults(results)));
     }
 
-    private BoundedScan createScan(
+    private void scanRoot(
+            ArcStateMachine machine,
+            Position root,
             List<Scan> scans,
             ScanLimit limit,
             BoundedScan.Caller caller,
-            Consumer<List<ScanResult>> onResults,
-            BoundedScan.StoreRead storeRead) {
-        return new BoundedScan(memory, scans, limit, storeRead, caller, onResults);
-    }
-
-    private BoundedScan.StoreRead createRootRead(ArcStateMachine machine, Position root, List<Scan> scans) {
-        Keyspace keyspace = machine.getKeyspace();
-        if (Scan.isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
-            return (limit, callback) -> context.store()
-                    .readRoots(
-                            keyspace.keyPrefix(),
-                            new long[] {root.getRootHash()},
-                            createTask(machine, scans, limit),
-                            callback);
+            Consumer<List<ScanResult>> onResults) {
+        List<ScanResult> cached = context.store().scanCache(machine.getKeyspace(), root.getRootHash(), scans);
+        if (cached == null) {
+            boolean isLarge = caller.getChannel().getReadClass() == ReadClass.LARGE;
+            new BoundedScan(memory, scans, limit, new ArcRead(machine, root, scans, caller), caller, onResults)
+                    .start(isLarge ? memory.getMediumBytes() : memory.getSmallBytes());
+        } else if (limit.maxBytes() < ScanLimit.FULL_REPLY.maxBytes()
+                && ReplyBytes.sumResults(cached) > limit.maxBytes()) {
+            caller.onTooLarge(ReplyBytes.sumResults(cached));
+        } else {
+            context.counters().increment(Counter.CACHE_HITS);
+            onResults.accept(cached);
         }
-        context.counters().increment(Counter.CACHE_MISSES);
-        return (limit, callback) -> context.store().scanRoot(keyspace, root.getRootHash(), scans, limit, callback);
     }
 
-    private static Function<StoreView, Optional<ScanOutcome>> createTask(
-            ArcStateMachine machine, List<Scan> scans, ScanLimit limit) {
-        int keyPrefix = machine.getKeyspace().keyPrefix();
-        return DamagedDataException.catchIn(view -> ScanExecutor.runScans(view, keyPrefix, scans, limit));
+    /** The runs of one read against the store. A large run waits for the pacer, and a long one proceeds in slices. */
+    private final class ArcRead implements BoundedScan.StoreRead {
+        private final ArcStateMachine machine;
+        private final Keyspace keyspace;
+        private final @Nullable Position root;
+        private final List<Scan> scans;
+        private final ReplyChannel channel;
+        private final long startNanos = context.getNanos();
+
+        ArcRead(ArcStateMachine machine, @Nullable Position root, List<Scan> scans, BoundedScan.Caller caller) {
+            this.machine = machine;
+            this.keyspace = machine.getKeyspace();
+            this.root = root;
+            this.scans = scans;
+            this.channel = caller.getChannel();
+        }
+
+        @Override
+        public void readStore(ScanLimit limit, boolean isLong, Consumer<Optional<ScanOutcome>> callback) {
+            if (limit.maxBytes() <= memory.getSmallBytes()) {
+                startRun(limit, isLong, callback);
+                return;
+            }
+            pacer.submitTask(
+                    limit.maxBytes(),
+                    () -> startRun(limit, isLong, outcome -> {
+                        pacer.refundBytes(limit.maxBytes()
+                                - outcome.map(ScanOutcome::byteCount).orElse(0L));
+                        callback.accept(outcome);
+                    }));
+        }
+
+        private void startRun(ScanLimit limit, boolean isLong, Consumer<Optional<ScanOutcome>> callback) {
+            BufferedStore store = context.store();
+            if (isLong) {
+                new SlicedScan(store.openSnapshot(), keyspace.keyPrefix(), sliceStepCount, this::isAbandoned, callback)
+                        .runScans(scans, limit);
+            } else if (root == null) {
+                store.readSnapshot(createTask(limit), callback);
+            } else if (Scan.isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
+                store.readRoots(keyspace.keyPrefix(), new long[] {root.getRootHash()}, createTask(limit), callback);
+            } else {
+                context.counters().increment(Counter.CACHE_MISSES);
+                store.scanRoot(keyspace, root.getRootHash(), scans, limit, sliceStepCount, callback);
+            }
+        }
+
+        private boolean isAbandoned() {
+            return channel.isClosed() || context.getNanos() - startNanos >= channel.getReadTimeoutNanos();
+        }
+
+        private Function<StoreView, Optional<ScanOutcome>> createTask(ScanLimit limit) {
+            return DamagedDataException.catchIn(
+                    view -> ScanExecutor.runSlice(view, keyspace.keyPrefix(), scans, limit, sliceStepCount));
+        }
     }
 
     /** Returns the parts of {@code scans} that lie in the interval of {@code arc}. */

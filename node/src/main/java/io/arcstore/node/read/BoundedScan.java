@@ -2,6 +2,7 @@ package io.arcstore.node.read;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.store.ScanOutcome;
+import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
@@ -18,9 +19,9 @@ public record BoundedScan(
         Caller caller,
         Consumer<List<ScanResult>> onResults) {
 
-    /** One run of the scans. It yields nothing if the store cannot be read. */
+    /** One run of the scans. It yields nothing if the store cannot be read. One that {@code isLong} is suspended only at its deadline. */
     public interface StoreRead {
-        void readStore(ScanLimit limit, Consumer<Optional<ScanOutcome>> callback);
+        void readStore(ScanLimit limit, boolean isLong, Consumer<Optional<ScanOutcome>> callback);
     }
 
     /** Besides the refusals of {@link ReadMemory}, it gets TOO_LARGE for results above {@link ScanLimit#maxBytes}. */
@@ -31,23 +32,16 @@ public record BoundedScan(
         default boolean isContinuation() {
             return false;
         }
-
-        default void onTooLarge() {
-            onRefused(ErrorCode.TOO_LARGE, "has a result above the requested size in");
-        }
     }
 
     /** {@code expectedBytes} is the first reservation. */
     public void start(long expectedBytes) {
-        reserveAndScan(Math.min(expectedBytes, limit.maxBytes()), caller.isContinuation());
+        reserveAndScan(Math.min(expectedBytes, getMaxBytes()), caller.isContinuation(), false);
     }
 
-    private void reserveAndScan(long byteCount, boolean isContinuation) {
-        memory.reserveBytes(
-                byteCount,
-                isContinuation,
-                caller,
-                releaseAction -> storeRead.readStore(new ScanLimit(limit.stopBytes(), byteCount), outcome -> {
+    private void reserveAndScan(long byteCount, boolean isContinuation, boolean isLong) {
+        Consumer<Runnable> onGranted =
+                releaseAction -> storeRead.readStore(new ScanLimit(limit.stopBytes(), byteCount), isLong, outcome -> {
                     // A result is accounted for by its channel before another reservation is granted.
                     if (outcome.orElse(null) instanceof ScanOutcome.Results(List<ScanResult> results)) {
                         onResults.accept(results);
@@ -56,20 +50,47 @@ public record BoundedScan(
                     if (outcome.isEmpty()) {
                         caller.onUnreadable();
                     } else if (outcome.get() instanceof ScanOutcome.TooLarge(long minBytes)) {
-                        repeatScan(minBytes, isContinuation || byteCount > memory.getSmallBytes());
+                        repeatScan(minBytes, isContinuation || byteCount > memory.getSmallBytes(), isLong);
+                    } else if (outcome.get() instanceof ScanOutcome.Suspended) {
+                        onSuspended(isLong);
                     }
-                }));
+                });
+        if (isLong) {
+            memory.reserveForLongScan(byteCount, isContinuation, caller, onGranted);
+        } else {
+            memory.reserveBytes(byteCount, isContinuation, caller, onGranted);
+        }
     }
 
-    private void repeatScan(long minBytes, boolean isContinuation) {
-        long maxBytes = Math.min(
-                limit.maxBytes(), scans.stream().mapToLong(Scan::limit).sum() * ScanLimit.MAX_DOCUMENT_REPLY_BYTES);
+    private void repeatScan(long minBytes, boolean isContinuation, boolean isLong) {
+        long maxBytes = getMaxBytes();
         if (minBytes > maxBytes) {
-            caller.onTooLarge();
+            caller.onTooLarge(minBytes);
         } else {
             reserveAndScan(
                     minBytes <= memory.getMediumBytes() ? Math.min(memory.getMediumBytes(), maxBytes) : maxBytes,
-                    isContinuation);
+                    isContinuation,
+                    isLong);
         }
+    }
+
+    /** A caller that allows less than one document expects a small read, and has a slower path for the others. */
+    private void onSuspended(boolean isLong) {
+        if (isLong) {
+            caller.onRefused(ErrorCode.UNAVAILABLE, "has not skipped all deeper documents within the timeout in");
+        } else if (caller.getChannel().getReadClass() == ReadClass.SMALL
+                || limit.maxBytes() < ScanLimit.MAX_DOCUMENT_REPLY_BYTES) {
+            caller.onTooLarge(0);
+        } else {
+            reserveAndScan(memory.getSmallBytes(), caller.isContinuation(), true);
+        }
+    }
+
+    private long getMaxBytes() {
+        long documentCount = 0;
+        for (Scan scan : scans) {
+            documentCount += scan.limit();
+        }
+        return Math.min(limit.maxBytes(), documentCount * ScanLimit.MAX_DOCUMENT_REPLY_BYTES);
     }
 }

@@ -3,6 +3,7 @@ package io.arcstore.node.read;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.ReplyChannel;
+import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Scheduler;
 import java.util.function.Consumer;
 
@@ -10,7 +11,7 @@ import java.util.function.Consumer;
  * The memory for results under construction. The size of a result is unknown before its scan, so a read first reserves
  * the small size. If the result outgrows a reservation, the read discards it, releases the reservation and repeats the
  * scan with the medium size, or with the most that it can need. Small reservations have a limit of their own, so they
- * never wait for larger ones.
+ * never wait for larger ones. So have those of long scans, which hold them for seconds.
  *
  * <p>No read waits for an instance in which it holds a reservation. Coordinators have their own instance, and wait only
  * for those of scans, which wait only for the store. So no cycle of waits exists, on one node or across nodes.
@@ -21,6 +22,7 @@ public final class ReadMemory {
     private final long smallBytes;
     private final ReservationQueue smallQueue;
     private final ReservationQueue largeQueue;
+    private final ReservationQueue longScanQueue;
 
     /** A read that needs memory. */
     public interface Requester {
@@ -28,12 +30,18 @@ public final class ReadMemory {
 
         /** Ends the read. {@code reason} fits between the names of a node and an arc. Clients retry after UNAVAILABLE. */
         void onRefused(ErrorCode code, String reason);
+
+        /** Ends a read that exceeds its own limit or the class of its channel. Its result has at least {@code minBytes}. */
+        default void onTooLarge(long minBytes) {
+            onRefused(ErrorCode.TOO_LARGE, "has a larger result or a longer scan than the request allows in");
+        }
     }
 
     public ReadMemory(Scheduler scheduler, MemoryBudget budget) {
         this.smallBytes = budget.smallReplyBytes();
         this.smallQueue = new ReservationQueue(scheduler, budget.getSmallReadBytes(), false);
         this.largeQueue = new ReservationQueue(scheduler, budget.getLargeReadBytes(), true);
+        this.longScanQueue = new ReservationQueue(scheduler, MEDIUM_TO_SMALL_RATIO * smallBytes, true);
     }
 
     public long getSmallBytes() {
@@ -52,7 +60,17 @@ public final class ReadMemory {
      */
     public void reserveBytes(
             long byteCount, boolean isContinuation, Requester requester, Consumer<Runnable> onGranted) {
-        (byteCount <= smallBytes ? smallQueue : largeQueue)
-                .reserveBytes(byteCount, isContinuation, requester, onGranted);
+        if (byteCount <= smallBytes) {
+            smallQueue.reserveBytes(byteCount, isContinuation, requester, onGranted);
+        } else if (requester.getChannel().getReadClass() == ReadClass.SMALL) {
+            requester.onTooLarge(smallBytes);
+        } else {
+            largeQueue.reserveBytes(byteCount, isContinuation, requester, onGranted);
+        }
+    }
+
+    /** Like {@link #reserveBytes}, for a scan that skips many documents. */
+    void reserveForLongScan(long byteCount, boolean isContinuation, Requester requester, Consumer<Runnable> onGranted) {
+        longScanQueue.reserveBytes(byteCount, isContinuation, requester, onGranted);
     }
 }

@@ -256,6 +256,7 @@ public final class BufferedStore {
             long rootHash,
             List<Scan> scans,
             ScanLimit limit,
+            int stepCount,
             Consumer<Optional<ScanOutcome>> callback) {
         Consumer<List<KnownInterval>> cacheFiller = cache.startFill(keyspace, rootHash);
         readRoots(
@@ -264,7 +265,7 @@ public final class BufferedStore {
                 DamagedDataException.catchIn(view -> {
                     List<KnownInterval> knownIntervals = new ArrayList<>();
                     return new CacheFill(
-                            ScanExecutor.runScans(view, keyspace.keyPrefix(), scans, limit, knownIntervals),
+                            ScanExecutor.runSlice(view, keyspace.keyPrefix(), scans, limit, stepCount, knownIntervals),
                             knownIntervals);
                 }),
                 fill -> {

@@ -16,12 +16,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the scans of one read against a view. It serves both the store and the cache. */
 public final class ScanExecutor {
+    /** The cost of a seek in steps. A subtree is stepped over up to this size, and a larger one is left with a seek. */
+    private static final int STEPS_PER_SEEK = 8;
+
+    /** Each selected document pays for skipping its own subtree. The byte limit bounds their number. */
+    private static final int STEPS_PER_SELECTED_DOCUMENT = 2 * STEPS_PER_SEEK;
 
     private final StoreView view;
     private final int keyPrefix;
     private final @Nullable List<KnownInterval> knownIntervals;
     private long remainingBytes;
     private long knownBytes;
+    private long remainingSteps = Long.MAX_VALUE / 2;
+
+    /** The rest of the scan that has used up the steps. */
+    private @Nullable Scan suspendedScan;
 
     /** An interval with all of its documents, in ascending order. */
     record KnownInterval(Interval interval, List<StoredDocument> documents) {}
@@ -41,20 +50,37 @@ public final class ScanExecutor {
 
     /** Runs {@code scans}, and reads at most one document beyond what {@code limit} allows. */
     public static ScanOutcome runScans(StoreView view, int keyPrefix, List<Scan> scans, ScanLimit limit) {
-        return runScans(view, keyPrefix, scans, limit, null);
+        return runSlice(view, keyPrefix, scans, limit, Integer.MAX_VALUE, null);
     }
 
-    static ScanOutcome runScans(
+    /** Like {@link #runScans}, but suspends the scans once skipping deep documents has cost {@code stepCount} steps of a cursor. */
+    public static ScanOutcome runSlice(
+            StoreView view, int keyPrefix, List<Scan> scans, ScanLimit limit, int stepCount) {
+        return runSlice(view, keyPrefix, scans, limit, stepCount, null);
+    }
+
+    static ScanOutcome runSlice(
             StoreView view,
             int keyPrefix,
             List<Scan> scans,
             ScanLimit limit,
+            int stepCount,
             @Nullable List<KnownInterval> knownIntervals) {
         long stopBytes = Math.min(limit.stopBytes(), limit.maxBytes() + 1);
         ScanExecutor executor = new ScanExecutor(view, keyPrefix, stopBytes, knownIntervals);
+        executor.remainingSteps = stepCount;
         List<ScanResult> results = executor.run(scans);
         long byteCount = stopBytes - executor.remainingBytes;
-        return byteCount > limit.maxBytes() ? new ScanOutcome.TooLarge(byteCount) : new ScanOutcome.Results(results);
+        if (byteCount > limit.maxBytes()) {
+            return new ScanOutcome.TooLarge(byteCount);
+        }
+        if (executor.suspendedScan == null) {
+            return new ScanOutcome.Results(results);
+        }
+        List<Scan> remainingScans = new ArrayList<>(scans.subList(results.size(), scans.size()));
+        remainingScans.addFirst(executor.suspendedScan);
+        List<StoredDocument> selectedDocuments = results.removeLast().documents();
+        return new ScanOutcome.Suspended(results, selectedDocuments, remainingScans, byteCount);
     }
 
     List<ScanResult> run(List<Scan> scans) {
@@ -64,6 +90,9 @@ public final class ScanExecutor {
         List<ScanResult> results = new ArrayList<>(scans.size());
         for (Scan scan : scans) {
             results.add(scan.interval().isEmpty() ? new ScanResult(List.of(), false) : run(scan));
+            if (suspendedScan != null) {
+                break;
+            }
         }
         return results;
     }
@@ -100,25 +129,49 @@ public final class ScanExecutor {
 
     private ScanResult iterate(Scan scan, DocumentCursor cursor) {
         List<StoredDocument> documents = new ArrayList<>();
-        boolean hasSkipped = false;
+        Position skippedAncestor = null;
+        int skippedCount = 0;
         Position position;
         while ((position = cursor.advance()) != null) {
             Position ancestor = PositionCodec.truncate(position, scan.maxSegmentCount());
             if (ancestor.bytes().length < position.bytes().length) {
-                hasSkipped = true;
-                cursor.skipTo(scan.isDescending() ? ancestor.getSuccessor() : ancestor.getSubtreeEnd());
+                skippedCount = ancestor.equals(skippedAncestor) ? skippedCount + 1 : 1;
+                skippedAncestor = ancestor;
+                if (--remainingSteps < 0) {
+                    suspendedScan = createRemainingScan(scan, ancestor, documents.size());
+                    break;
+                } else if (skippedCount >= STEPS_PER_SEEK) {
+                    remainingSteps -= STEPS_PER_SEEK;
+                    cursor.skipTo(getSkipBoundary(scan, ancestor));
+                }
             } else if (documents.size() < scan.limit() && remainingBytes > 0) {
                 documents.add(countBytes(cursor.getDocument()));
+                remainingSteps += STEPS_PER_SELECTED_DOCUMENT;
             } else {
                 break;
             }
         }
-        if (knownIntervals != null && !hasSkipped && knownBytes <= CachedRoot.MAX_ROOT_BYTES) {
+        if (knownIntervals != null && skippedAncestor == null && knownBytes <= CachedRoot.MAX_ROOT_BYTES) {
             addKnownInterval(
                     knownIntervals,
                     createKnownInterval(scan, documents, position == null ? null : cursor.getDocument()));
         }
         return new ScanResult(documents, position != null);
+    }
+
+    /** Returns where {@code scan} leaves the descendants of {@code ancestor}. */
+    private static Position getSkipBoundary(Scan scan, Position ancestor) {
+        return scan.isDescending() ? ancestor.getSuccessor() : ancestor.getSubtreeEnd();
+    }
+
+    private static Scan createRemainingScan(Scan scan, Position ancestor, int selectedCount) {
+        Interval interval = scan.interval();
+        Position boundary = getSkipBoundary(scan, ancestor);
+        return new Scan(
+                scan.isDescending() ? new Interval(interval.start(), boundary) : new Interval(boundary, interval.end()),
+                scan.isDescending(),
+                scan.limit() - selectedCount,
+                scan.maxSegmentCount());
     }
 
     private void addKnownInterval(List<KnownInterval> intervals, KnownInterval known) {

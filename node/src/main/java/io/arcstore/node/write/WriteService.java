@@ -46,7 +46,7 @@ public final class WriteService {
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
-    private final ArcScanner scanner;
+    private final WritePacer pacer;
     private final ErrorResponses errorResponses;
     private final TransactionGroups groups;
     private final KeyAdmission keyAdmission;
@@ -59,7 +59,7 @@ public final class WriteService {
     }
 
     public WriteService(NodeContext context, ReplicaRegistry replicas, ArcScanner scanner, UnsealRequester unsealer) {
-        this.scanner = scanner;
+        this.pacer = new WritePacer(context.scheduler(), scanner);
         this.unsealer = unsealer;
         this.context = context;
         this.replicas = replicas;
@@ -70,7 +70,33 @@ public final class WriteService {
 
     public void onWrite(Request.Write write, Consumer<Response> responder) {
         context.counters().add(Counter.WRITES, write.canTakeEffect() ? 1 : 0);
-        startWrite(write, responder, context.getNanos());
+        long arrivalNanos = context.getNanos();
+        if (WriteValidator.isLarge(write) && isNewForLeader(write)) {
+            paceWrite(
+                    write,
+                    responder,
+                    arrivalNanos,
+                    Mutation.countBytes(write.mutations()),
+                    () -> startWrite(write, responder, arrivalNanos));
+        } else {
+            startWrite(write, responder, arrivalNanos);
+        }
+    }
+
+    /** Returns whether this node would append {@code write} to a log, rather than answer it at once. */
+    private boolean isNewForLeader(Request.Write write) {
+        ArcReplica replica = replicas.find(write.arcId());
+        ArcStateMachine machine = replica == null || !replica.getRaft().isLeader() ? null : replica.findMachine();
+        return machine != null && write.canTakeEffect() && machine.getResults().find(write.id()) == null;
+    }
+
+    private void paceWrite(
+            Request.Write write, Consumer<Response> responder, long arrivalNanos, long byteCount, Runnable task) {
+        pacer.submitWrite(
+                byteCount,
+                arrivalNanos + CAPACITY_TIMEOUT_NANOS,
+                task,
+                () -> responder.accept(errorResponses.createOverloaded(write.arcId())));
     }
 
     private void startWrite(Request.Write write, Consumer<Response> responder, long arrivalNanos) {
@@ -186,9 +212,22 @@ public final class WriteService {
             List<Scan> scans =
                     WriteResolver.createDependencyScans(write, machine.getArc().extent());
             if (!scans.isEmpty()) {
-                scanner.fillCache(machine, write.root(), scans, this::admit);
+                pacer.readDependencies(machine, write.root(), scans, this::onDependenciesRead);
             }
             return !scans.isEmpty();
+        }
+
+        private void onDependenciesRead(long chargedBytes) {
+            if (chargedBytes > 0 && isNewForLeader(write)) {
+                paceWrite(
+                        write,
+                        responder,
+                        arrivalNanos,
+                        chargedBytes,
+                        () -> new PendingWrite(replica, write, responder, arrivalNanos).admit());
+            } else {
+                admit();
+            }
         }
 
         void admit() {

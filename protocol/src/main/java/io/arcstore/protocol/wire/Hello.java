@@ -3,12 +3,26 @@ package io.arcstore.protocol.wire;
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
+import io.arcstore.protocol.ReadClass;
+import org.jspecify.annotations.Nullable;
 
 /** The first frame of a connection, from the side that opened it. {@code toString} omits the token. */
 public sealed interface Hello {
-    /** Opens a connection for {@link RequestFrame}s. */
+    /**
+     * Opens a connection for {@link RequestFrame}s.
+     *
+     * @param readClass null stands for {@link ReadClass#MIXED}
+     * @param readTimeoutMillis how long the client waits for a read, or 0 if it does not say
+     */
     @Tag(42908)
-    record Client(String token) implements Hello {
+    record Client(
+            String token,
+            @OptionalField(1) @Nullable ReadClass readClass,
+            @OptionalField(2) long readTimeoutMillis) implements Hello {
+        public Client(String token) {
+            this(token, null, 0);
+        }
+
         @Override
         public String toString() {
             return "Hello.Client";

@@ -4,10 +4,12 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.RequestHandler;
+import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.protocol.wire.ResponseFrame;
@@ -15,6 +17,8 @@ import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.net.RequestBudget.Reservation;
 import io.arcstore.server.security.ClientAuthorizer;
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,8 @@ final class ClientSession implements Session, ReplyChannel {
     private final Shared shared;
     private final ClientAuthorizer authorizer;
     private final ConnectionVersion version;
+    private final ReadClass readClass;
+    private final long readTimeoutNanos;
     private final RequestBudget.Account account;
     private final ClientConcurrency.Client activity;
     private final RequestScheduler.ConnectionQueue queue;
@@ -57,7 +63,16 @@ final class ClientSession implements Session, ReplyChannel {
             ProcessMetrics metrics,
             RequestHandler requestHandler) {}
 
-    ClientSession(Connection connection, Shared shared, ClientAuthorizer authorizer, ConnectionVersion version) {
+    ClientSession(
+            Connection connection,
+            Shared shared,
+            Hello.Client hello,
+            ClientAuthorizer authorizer,
+            ConnectionVersion version) {
+        this.readClass = Objects.requireNonNullElse(hello.readClass(), ReadClass.MIXED);
+        this.readTimeoutNanos = hello.readTimeoutMillis() > 0
+                ? TimeUnit.MILLISECONDS.toNanos(hello.readTimeoutMillis())
+                : DEFAULT_READ_TIMEOUT_NANOS;
         this.version = version;
         this.authorizer = authorizer;
         this.connection = connection;
@@ -130,6 +145,16 @@ final class ClientSession implements Session, ReplyChannel {
     }
 
     @Override
+    public ReadClass getReadClass() {
+        return readClass;
+    }
+
+    @Override
+    public long getReadTimeoutNanos() {
+        return readTimeoutNanos;
+    }
+
+    @Override
     public boolean isClosed() {
         return connection.isClosed();
     }
@@ -194,7 +219,9 @@ final class ClientSession implements Session, ReplyChannel {
     }
 
     private void sendResponse(long callId, Response response) {
-        if (response instanceof Response.ErrorResponse errorResponse) {
+        // On a connection for small requests, TOO_LARGE only redirects the client to its other connection.
+        if (response instanceof Response.ErrorResponse errorResponse
+                && !(readClass == ReadClass.SMALL && errorResponse.code() == ErrorCode.TOO_LARGE)) {
             shared.metrics().countError(errorResponse.code().name());
         }
         ResponseFrame frame = new ResponseFrame(callId, version.downgradeResponse(response));

@@ -187,7 +187,8 @@ public final class NodeNetwork {
                             new ClientAuthorizer(client.token(), credentials, getNode()::getTopology);
                     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_CLIENT_SOCKET_UNSENT_BYTES);
                     connection.establish(
-                            new ClientSession(connection, clients, authorizer, version), clients.outputBudget());
+                            new ClientSession(connection, clients, client, authorizer, version),
+                            clients.outputBudget());
                 }
                 case Hello.Announcement(String address, String signature) -> {
                     Topology topology = getNode().getTopology();

@@ -1,0 +1,37 @@
+package io.arcstore.node.core;
+
+import io.arcstore.protocol.Scheduler;
+import java.util.concurrent.TimeUnit;
+
+/** Whether this node is serving small reads, to which large requests then yield. */
+public final class PageActivity {
+    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Fewer reads in a period, such as those of a health check or of the bulk user itself, do not count. */
+    private static final int MIN_READ_COUNT = 10;
+
+    private final Scheduler scheduler;
+    private long periodStartNanos;
+    private long readCount;
+    private boolean wasActive;
+
+    public PageActivity(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.periodStartNanos = scheduler.getNanos();
+    }
+
+    public void countSmallRead() {
+        readCount++;
+    }
+
+    /** The first call after a pause averages over all of it. */
+    boolean isActive() {
+        long elapsedNanos = scheduler.getNanos() - periodStartNanos;
+        if (elapsedNanos >= PERIOD_NANOS) {
+            wasActive = readCount >= MIN_READ_COUNT * (elapsedNanos / PERIOD_NANOS);
+            periodStartNanos += elapsedNanos;
+            readCount = 0;
+        }
+        return wasActive || readCount >= MIN_READ_COUNT;
+    }
+}
