@@ -80,49 +80,4 @@ class OverlayViewTest {
             }
         };
     }
-
-    private record MapView(NavigableMap<Position, StoredDocument> documents) implements StoreView {
-        @Override
-        public DocumentCursor openCursorIgnoringMarks(int keyPrefix, Interval interval) {
-            return openCursor(keyPrefix, interval, false);
-        }
-
-        @Override
-        public Interval findDamagedInterval(int keyPrefix, Interval interval) {
-            return null;
-        }
-
-        @Override
-        public StoredDocument findDocument(int keyPrefix, Position position) {
-            return documents.get(position);
-        }
-
-        @Override
-        public DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending) {
-            TreeSet<Position> remaining = new TreeSet<>(
-                    documents.subMap(interval.start(), interval.end()).keySet());
-            return new DocumentCursor() {
-                private Position current;
-
-                @Override
-                public Position advance() {
-                    current = isDescending ? remaining.pollLast() : remaining.pollFirst();
-                    return current;
-                }
-
-                @Override
-                public StoredDocument getDocument() {
-                    return documents.get(current);
-                }
-
-                @Override
-                public void skipTo(Position boundary) {
-                    remaining.removeIf(position -> position.isBefore(boundary) != isDescending);
-                }
-
-                @Override
-                public void close() {}
-            };
-        }
-    }
 }

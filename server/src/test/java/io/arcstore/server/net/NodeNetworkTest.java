@@ -5,6 +5,8 @@ import static io.arcstore.server.TestNode.TOKEN;
 import static io.arcstore.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.protocol.ReadClass;
+import io.arcstore.model.Arc;
 import io.arcstore.client.Addresses;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.AccessToken;
@@ -298,6 +300,21 @@ class NodeNetworkTest {
 
     private static byte[] createDocument(int byteCount) {
         return ('"' + "x".repeat(byteCount - 2) + '"').getBytes(StandardCharsets.UTF_8);
+    }
+
+    @Test
+    void aConnectionForSmallReadsRefusesALargeOneWhichTheClientRepeatsOnAnother() throws IOException {
+        initializeCluster();
+        byte[] json = ('"' + "x".repeat(300 << 10) + '"').getBytes(StandardCharsets.UTF_8);
+        client.put("users/1", json);
+        Position root = PositionCodec.encode(Coordinate.parse("users/1"), RootDepths.DEFAULT);
+        Arc arc = client.fetchTopology().getArcIndex().findContaining(root);
+        Socket socket = openSocket();
+        exchangeHellos(socket, Release.CURRENT.formatVersion(), new Hello.Client(TOKEN, ReadClass.SMALL, 0));
+
+        assertThat(exchangeRequest(socket, new Request.Read(arc.id(), arc.getEpoch(), root, List.of(Scan.ofDocument(root)))))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
+        assertThat(client.get("users/1").orElseThrow().getJson()).isEqualTo(json);
     }
 
     private void initializeCluster() {
