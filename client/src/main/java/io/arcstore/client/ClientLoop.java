@@ -1,7 +1,7 @@
 package io.arcstore.client;
 
-import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.routing.RequestSender;
@@ -29,9 +29,9 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
     private final long maxQueuedRequests;
     private final Map<String, NodeConnection> connections = new HashMap<>();
 
-    ClientLoop(EventLoop eventLoop, Connector connector, ClientOptions options, ReadClass readClass) {
+    ClientLoop(EventLoop eventLoop, Connector connector, ClientOptions options, RequestClass requestClass) {
         this.hello = new Hello.Client(
-                options.token(), readClass, options.readTimeout().toMillis());
+                options.token(), requestClass, options.readTimeout().toMillis());
         this.eventLoop = eventLoop;
         this.connector = connector;
         this.submissions = new SubmissionQueue(this);

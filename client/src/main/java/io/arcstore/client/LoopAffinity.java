@@ -49,8 +49,7 @@ final class LoopAffinity {
 
     /** The epochs of divergent histories cannot be compared. */
     static boolean isNewer(Topology topology, Topology other) {
-        return topology.getEpoch() > other.getEpoch()
-                && !topology.getHistory().divergesFrom(other.getHistory());
+        return topology.getEpoch() > other.getEpoch() && !topology.getHistory().divergesFrom(other.getHistory());
     }
 
     @Nullable

@@ -8,8 +8,8 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
-import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.CapturedArc;
 import io.arcstore.routing.ExportPage;
@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,11 @@ final class NettyClient implements ArcstoreClient {
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
+    /** A read or a write. */
+    private interface DataCall<T> {
+        void startCall(Router router, long timeoutNanos, Consumer<T> onSuccess, Consumer<ArcstoreException> onFailure);
+    }
+
     NettyClient(ClientOptions options) {
         options.seeds().forEach(Addresses::parseAddress);
         this.options = options;
@@ -66,48 +72,40 @@ final class NettyClient implements ArcstoreClient {
                 new DefaultThreadFactory("arcstore-client", true),
                 NioIoHandler.newFactory());
 
-        this.loops = createLoops(ReadClass.SMALL);
-        this.bulkLoops = createLoops(ReadClass.LARGE);
+        this.loops = createLoops(RequestClass.SMALL);
+        this.bulkLoops = createLoops(RequestClass.LARGE);
         this.affinity = new LoopAffinity(
                 loops.size(), index -> loops.get(index).getSubmissions().getDelayNanos());
     }
 
-    private List<ClientLoop> createLoops(ReadClass readClass) {
-        return Stream.generate(() -> new ClientLoop(group.next(), connector, options, readClass))
+    private List<ClientLoop> createLoops(RequestClass requestClass) {
+        return Stream.generate(() -> new ClientLoop(group.next(), connector, options, requestClass))
                 .limit(options.ioThreadCount())
                 .toList();
     }
 
-    /** The size of a result is unknown, so a read starts as a small one, and is repeated on a bulk loop if a node refuses that. */
     @Override
     public CompletableFuture<Page> readAsync(String coordinate, List<Subring> subrings) {
         Objects.requireNonNull(coordinate, "coordinate");
         List<Subring> copy = List.copyOf(subrings);
-        return submitCall(selectLoop(coordinate), (router, call) -> {
-            long startNanos = System.nanoTime();
-            router.read(coordinate, copy, readTimeoutNanos, call::setResult, failure -> {
-                if (failure.getCode() != ErrorCode.TOO_LARGE) {
-                    call.setFailure(failure);
-                    return;
-                }
-                long timeoutNanos = Math.max(0, readTimeoutNanos - (System.nanoTime() - startNanos));
-                call.continueOn(
-                        selectBulkLoop(),
-                        (bulkRouter, bulkCall) -> bulkRouter.read(
-                                coordinate, copy, timeoutNanos, bulkCall::setResult, bulkCall::setFailure));
-            });
-        });
+        return submitAsSmall(
+                coordinate,
+                readTimeoutNanos,
+                (router, timeoutNanos, onSuccess, onFailure) ->
+                        router.read(coordinate, copy, timeoutNanos, onSuccess, onFailure));
     }
 
     @Override
     public CompletableFuture<Long> batchAsync(List<Operation> operations) {
         List<Operation> copy = List.copyOf(operations);
-        return submitCall(
-                isLarge(copy)
-                        ? selectBulkLoop()
-                        : selectLoop(copy.isEmpty() ? null : copy.get(0).coordinate()),
-                (router, call) ->
-                        router.write(copy, options.writeTimeout().toNanos(), call::setResult, call::setFailure));
+        long writeTimeoutNanos = options.writeTimeout().toNanos();
+        DataCall<Long> write = (router, timeoutNanos, onSuccess, onFailure) ->
+                router.write(copy, timeoutNanos, onSuccess::accept, onFailure);
+        return isLarge(copy)
+                ? submitCall(
+                        selectBulkLoop(),
+                        (router, call) -> write.startCall(router, writeTimeoutNanos, call::setResult, call::setFailure))
+                : submitAsSmall(copy.isEmpty() ? null : copy.get(0).coordinate(), writeTimeoutNanos, write);
     }
 
     @Override
@@ -201,6 +199,24 @@ final class NettyClient implements ArcstoreClient {
                             }
                         }),
                 call::setFailure));
+    }
+
+    /** Only a node knows the cost of a call. TOO_LARGE proves that it had no effect, so it is then repeated on a bulk loop. */
+    private <T> CompletableFuture<T> submitAsSmall(
+            @Nullable String coordinate, long timeoutNanos, DataCall<T> dataCall) {
+        return submitCall(
+                selectLoop(coordinate),
+                (router, call) -> dataCall.startCall(router, timeoutNanos, call::setResult, failure -> {
+                    if (failure.getCode() != ErrorCode.TOO_LARGE) {
+                        call.setFailure(failure);
+                        return;
+                    }
+                    long remainingNanos = Math.max(0, timeoutNanos - call.getAgeNanos());
+                    call.continueOn(
+                            selectBulkLoop(),
+                            (bulkRouter, bulkCall) -> dataCall.startCall(
+                                    bulkRouter, remainingNanos, bulkCall::setResult, bulkCall::setFailure));
+                }));
     }
 
     /** Shares the newest topology among the loops, because one that has been idle may know no node that still exists. */

@@ -23,6 +23,10 @@ final class SubmissionQueue {
     abstract static class Submission {
         private final long creationNanos = System.nanoTime();
 
+        final long getAgeNanos() {
+            return System.nanoTime() - creationNanos;
+        }
+
         abstract void startCall();
 
         abstract void rejectCall();
@@ -36,7 +40,7 @@ final class SubmissionQueue {
     /** Returns how long the oldest queued call has waited. */
     long getDelayNanos() {
         Submission oldest = queue.peek();
-        return oldest == null ? 0 : System.nanoTime() - oldest.creationNanos;
+        return oldest == null ? 0 : oldest.getAgeNanos();
     }
 
     void submitCall(Submission call) {

@@ -48,7 +48,7 @@ abstract class Call {
         return null;
     }
 
-    /** Returns the age below which a {@link HedgedSelection} does not count an attempt as late. */
+    /** Returns the age below which an {@link OwnerSelection} does not count an attempt as late. */
     long getMinHedgeDelayNanos(Route route) {
         return 0;
     }

@@ -20,6 +20,9 @@ final class LeaderSelection extends OwnerSelection {
     /** A leader that still answers this client may have been deposed without knowing it. */
     private static final long RESPONSIVE_LEADER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A poll is a copy of the write, and a large one may be waiting for its turn at the leader. */
+    private static final int MIN_DELAYS_UNTIL_RESPONSIVE_POLL = 8;
+
     private boolean isFirstAttempt = true;
 
     LeaderSelection(RouterContext context) {
@@ -40,8 +43,11 @@ final class LeaderSelection extends OwnerSelection {
             if (silenceNanos >= PING_SILENCE_NANOS) {
                 context.monitor().ping(pending.peer, nowNanos);
             }
-            if (silenceNanos < POLL_SILENCE_NANOS) {
-                if (nowNanos - pending.sentNanos < RESPONSIVE_LEADER_POLL_NANOS) {
+            long minDelayNanos = call.getMinHedgeDelayNanos(route);
+            if (silenceNanos < Math.max(POLL_SILENCE_NANOS, minDelayNanos)) {
+                long pollAgeNanos =
+                        Math.max(RESPONSIVE_LEADER_POLL_NANOS, MIN_DELAYS_UNTIL_RESPONSIVE_POLL * minDelayNanos);
+                if (nowNanos - pending.sentNanos < pollAgeNanos) {
                     return null;
                 }
                 intervalNanos = RESPONSIVE_LEADER_POLL_NANOS;

@@ -25,6 +25,9 @@ final class WriteCall extends ArcCall {
     /** With the default timeout added, this is the 30 s for which an arc keeps results when it is short of memory. */
     private static final long MAX_LOW_WATERMARK_AGE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** The time that a leader is given for each byte before another owner gets a copy: 250 ms for 4 MiB. */
+    private static final long POLL_DELAY_NANOS_PER_BYTE = 60;
+
     private final RequestId id;
     private final WritePlan plan;
     private long lowWatermark;
@@ -67,6 +70,11 @@ final class WriteCall extends ArcCall {
         lowWatermarkArcId = arc.id();
         return new Request.Write(
                 arc.id(), arc.getEpoch(), id, lowWatermark, isRetry, isCrossArc, plan.root(), plan.mutations());
+    }
+
+    @Override
+    long getMinHedgeDelayNanos(Route route) {
+        return POLL_DELAY_NANOS_PER_BYTE * Mutation.countBytes(plan.mutations());
     }
 
     @Override

@@ -8,8 +8,8 @@ import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ReplicaRegistry;
-import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.routing.CommitPausePolicy;
@@ -61,7 +61,7 @@ final class ReadCoordinator {
         context.counters().increment(Counter.CROSS_ARC_READS);
         Query query = new Query(
                 Objects.requireNonNull(replicas.find(read.arcId())), Objects.requireNonNull(read.root()), read.scans());
-        RoundKey key = new RoundKey(query, channel.getReadClass() == ReadClass.SMALL);
+        RoundKey key = new RoundKey(query, channel.getRequestClass() == RequestClass.SMALL);
         List<Reader> waiting = waitingReaders.get(key);
         if (waiting == null ? waitingReaders.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
             context.counters().increment(Counter.OVERLOAD_REFUSALS);

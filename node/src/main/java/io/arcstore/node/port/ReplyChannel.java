@@ -1,6 +1,6 @@
 package io.arcstore.node.port;
 
-import io.arcstore.protocol.ReadClass;
+import io.arcstore.protocol.RequestClass;
 import java.util.concurrent.TimeUnit;
 
 /** The connection on which a response will leave. A node builds a large result only when its channel can take it. */
@@ -14,8 +14,8 @@ public interface ReplyChannel {
     /** Returns whether the unsent output of this channel, and of all channels together, leaves room for a large response. */
     boolean hasCapacity();
 
-    default ReadClass getReadClass() {
-        return ReadClass.MIXED;
+    default RequestClass getRequestClass() {
+        return RequestClass.MIXED;
     }
 
     /** Returns how long the receiver waits for the result of a read. */

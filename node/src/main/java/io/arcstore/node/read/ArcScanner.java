@@ -15,7 +15,7 @@ import io.arcstore.node.store.Keyspace;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.node.store.ScanOutcome;
 import io.arcstore.node.store.SlicedScan;
-import io.arcstore.protocol.ReadClass;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
@@ -127,7 +127,7 @@ public final class ArcScanner {
             Consumer<List<ScanResult>> onResults) {
         List<ScanResult> cached = context.store().scanCache(machine.getKeyspace(), root.getRootHash(), scans);
         if (cached == null) {
-            boolean isLarge = caller.getChannel().getReadClass() == ReadClass.LARGE;
+            boolean isLarge = caller.getChannel().getRequestClass() == RequestClass.LARGE;
             new BoundedScan(memory, scans, limit, new ArcRead(machine, root, scans, caller), caller, onResults)
                     .start(isLarge ? memory.getMediumBytes() : memory.getSmallBytes());
         } else if (limit.maxBytes() < ScanLimit.FULL_REPLY.maxBytes()

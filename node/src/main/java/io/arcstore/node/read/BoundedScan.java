@@ -2,7 +2,7 @@ package io.arcstore.node.read;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.store.ScanOutcome;
-import io.arcstore.protocol.ReadClass;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
@@ -78,7 +78,7 @@ public record BoundedScan(
     private void onSuspended(boolean isLong) {
         if (isLong) {
             caller.onRefused(ErrorCode.UNAVAILABLE, "has not skipped all deeper documents within the timeout in");
-        } else if (caller.getChannel().getReadClass() == ReadClass.SMALL
+        } else if (caller.getChannel().getRequestClass() == RequestClass.SMALL
                 || limit.maxBytes() < ScanLimit.MAX_DOCUMENT_REPLY_BYTES) {
             caller.onTooLarge(0);
         } else {

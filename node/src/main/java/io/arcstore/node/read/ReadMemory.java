@@ -3,7 +3,7 @@ package io.arcstore.node.read;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.ReplyChannel;
-import io.arcstore.protocol.ReadClass;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Scheduler;
 import java.util.function.Consumer;
 
@@ -62,7 +62,7 @@ public final class ReadMemory {
             long byteCount, boolean isContinuation, Requester requester, Consumer<Runnable> onGranted) {
         if (byteCount <= smallBytes) {
             smallQueue.reserveBytes(byteCount, isContinuation, requester, onGranted);
-        } else if (requester.getChannel().getReadClass() == ReadClass.SMALL) {
+        } else if (requester.getChannel().getRequestClass() == RequestClass.SMALL) {
             requester.onTooLarge(smallBytes);
         } else {
             largeQueue.reserveBytes(byteCount, isContinuation, requester, onGranted);

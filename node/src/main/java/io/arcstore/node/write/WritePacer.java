@@ -2,16 +2,19 @@ package io.arcstore.node.write;
 
 import io.arcstore.model.Position;
 import io.arcstore.node.core.BulkPacer;
+import io.arcstore.node.core.ByteSemaphore;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.WorkingSet;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -23,20 +26,42 @@ final class WritePacer {
     private static final long BYTES_PER_SECOND = 16 << 20;
 
     /** A patched document passes through neither the network nor the log. */
-    private static final int PATCHED_BYTES_PER_CHARGED_BYTE = 4;
+    private static final int READ_BYTES_PER_CHARGED_BYTE = 4;
+
+    /** Two of the largest documents, so that one is evaluated while the other patch is replicated. */
+    private static final long MAX_EVALUATION_BYTES = 2L * ScanLimit.MAX_DOCUMENT_REPLY_BYTES;
+
+    /** A write to an arc without a quorum gets no answer, and must not block those of other arcs. */
+    private static final long EVALUATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long LARGE_SIZE_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Scheduler scheduler;
     private final ArcScanner scanner;
     private final BulkPacer pacer;
+    private final ByteSemaphore evaluations = new ByteSemaphore(MAX_EVALUATION_BYTES);
 
     /** The reads under way, and the recent ones that found large documents, so that many patchers cause one read. */
     private final Map<List<Scan>, DependencyRead> dependencyReads = new HashMap<>();
 
     private static final class DependencyRead {
         final List<LongConsumer> callbacks = new ArrayList<>(1);
-        long chargedBytes;
+        long byteCount;
+    }
+
+    /** A share of {@link #evaluations}. Releasing it again has no effect. */
+    private final class Evaluation {
+        private long heldBytes;
+
+        Evaluation(long heldBytes) {
+            this.heldBytes = heldBytes;
+        }
+
+        void release() {
+            long releasedBytes = heldBytes;
+            heldBytes = 0;
+            evaluations.release(releasedBytes);
+        }
     }
 
     WritePacer(Scheduler scheduler, ArcScanner scanner) {
@@ -46,15 +71,41 @@ final class WritePacer {
     }
 
     /** Runs {@code task} in its turn, or {@code onTimeout} if that comes after {@code deadlineNanos}. */
-    void submitWrite(long byteCount, long deadlineNanos, Runnable task, Runnable onTimeout) {
+    void submitLargeWrite(long byteCount, long deadlineNanos, Runnable task, Runnable onTimeout) {
         pacer.submitTask(byteCount, () -> scheduler.getNanos() - deadlineNanos >= 0, task, onTimeout);
     }
 
-    /** Tries to cache what {@code scans} select, and yields the bytes to charge for evaluating it, which are 0 if it is small. */
+    /**
+     * The same for a small write that reads {@code byteCount} bytes of documents. No budget of the log sees that cost, so only a
+     * few are in progress, also without pages. {@code task} gets the action to run when the write has been answered.
+     */
+    void submitLargeEvaluation(long byteCount, long deadlineNanos, Consumer<Runnable> task, Runnable onTimeout) {
+        evaluations.acquire(byteCount, () -> {
+            Evaluation evaluation = new Evaluation(byteCount);
+            Runnable onExpired = () -> {
+                onTimeout.run();
+                evaluation.release();
+            };
+            if (scheduler.getNanos() - deadlineNanos >= 0) {
+                onExpired.run();
+                return;
+            }
+            submitLargeWrite(
+                    byteCount / READ_BYTES_PER_CHARGED_BYTE,
+                    deadlineNanos,
+                    () -> {
+                        scheduler.schedule(EVALUATION_TIMEOUT_NANOS, evaluation::release);
+                        task.accept(evaluation::release);
+                    },
+                    onExpired);
+        });
+    }
+
+    /** Tries to cache what {@code scans} select, and yields a lower bound of its size. */
     void readDependencies(ArcStateMachine machine, Position root, List<Scan> scans, LongConsumer callback) {
         DependencyRead read = dependencyReads.computeIfAbsent(scans, _ -> new DependencyRead());
-        if (read.chargedBytes > 0) {
-            callback.accept(read.chargedBytes);
+        if (read.byteCount > 0) {
+            callback.accept(read.byteCount);
             return;
         }
         read.callbacks.add(callback);
@@ -65,12 +116,12 @@ final class WritePacer {
 
     private void finishRead(List<Scan> scans, DependencyRead read, long byteCount) {
         if (byteCount > WorkingSet.MAX_JSON_BYTES) {
-            read.chargedBytes = byteCount / PATCHED_BYTES_PER_CHARGED_BYTE;
+            read.byteCount = byteCount;
             scheduler.schedule(LARGE_SIZE_RETENTION_NANOS, () -> dependencyReads.remove(scans));
         } else {
             dependencyReads.remove(scans);
         }
-        read.callbacks.forEach(callback -> callback.accept(read.chargedBytes));
+        read.callbacks.forEach(callback -> callback.accept(byteCount));
         read.callbacks.clear();
     }
 }

@@ -15,9 +15,11 @@ import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.node.state.WorkingSet;
 import io.arcstore.node.state.WriteResolver;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import java.util.List;
@@ -58,6 +60,9 @@ public final class WriteService {
         void requestUnsealing(long arcId, Position root, Position position);
     }
 
+    /** What holds for an attempt however often it is restarted. */
+    private record Arrival(long capacityDeadlineNanos, RequestClass requestClass) {}
+
     public WriteService(NodeContext context, ReplicaRegistry replicas, ArcScanner scanner, UnsealRequester unsealer) {
         this.pacer = new WritePacer(context.scheduler(), scanner);
         this.unsealer = unsealer;
@@ -68,18 +73,17 @@ public final class WriteService {
         this.keyAdmission = new KeyAdmission(context, replicas);
     }
 
-    public void onWrite(Request.Write write, Consumer<Response> responder) {
+    public void onWrite(Request.Write write, RequestClass requestClass, Consumer<Response> responder) {
         context.counters().add(Counter.WRITES, write.canTakeEffect() ? 1 : 0);
-        long arrivalNanos = context.getNanos();
+        Arrival arrival = new Arrival(context.getNanos() + CAPACITY_TIMEOUT_NANOS, requestClass);
         if (WriteValidator.isLarge(write) && isNewForLeader(write)) {
-            paceWrite(
-                    write,
-                    responder,
-                    arrivalNanos,
+            pacer.submitLargeWrite(
                     Mutation.countBytes(write.mutations()),
-                    () -> startWrite(write, responder, arrivalNanos));
+                    arrival.capacityDeadlineNanos(),
+                    () -> startWrite(write, responder, arrival),
+                    () -> responder.accept(errorResponses.createOverloaded(write.arcId())));
         } else {
-            startWrite(write, responder, arrivalNanos);
+            startWrite(write, responder, arrival);
         }
     }
 
@@ -90,27 +94,18 @@ public final class WriteService {
         return machine != null && write.canTakeEffect() && machine.getResults().find(write.id()) == null;
     }
 
-    private void paceWrite(
-            Request.Write write, Consumer<Response> responder, long arrivalNanos, long byteCount, Runnable task) {
-        pacer.submitWrite(
-                byteCount,
-                arrivalNanos + CAPACITY_TIMEOUT_NANOS,
-                task,
-                () -> responder.accept(errorResponses.createOverloaded(write.arcId())));
-    }
-
-    private void startWrite(Request.Write write, Consumer<Response> responder, long arrivalNanos) {
+    private void startWrite(Request.Write write, Consumer<Response> responder, Arrival arrival) {
         ArcReplica replica = write.arcId() == Arc.CONTROLLER_ID ? null : replicas.find(write.arcId());
         if (replica == null || !replica.getRaft().isLeader()) {
             responder.accept(errorResponses.createNotOwner(write.arcId(), write.root(), "does not lead"));
             return;
         }
         if (replica.isOverloaded() || context.log().isOverCapacity()) {
-            restartOrRefuse(write, responder, arrivalNanos);
+            restartOrRefuse(write, responder, arrival);
             return;
         }
         RootDepths rootDepths = context.topology().get().getSettings().rootDepths();
-        PendingWrite pending = new PendingWrite(replica, write, responder, arrivalNanos);
+        PendingWrite pending = new PendingWrite(replica, write, responder, arrival);
         if (!WriteValidator.isLarge(write)) {
             pending.onValidated(WriteValidator.findRefusal(write, rootDepths));
             return;
@@ -118,17 +113,17 @@ public final class WriteService {
         ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
         Request.Write shared = machine.getTransactions().shareMutations(write);
         if (shared != null) {
-            new PendingWrite(replica, shared, responder, arrivalNanos).admit();
+            new PendingWrite(replica, shared, responder, arrival).admit();
         } else if (machine.getResults().find(write.id()) != null
                 || replicas.getWriteBudgets().admitWrite(replica, write)) {
             pending.prepareOffLoop(rootDepths);
         } else {
-            restartOrRefuse(write, responder, arrivalNanos);
+            restartOrRefuse(write, responder, arrival);
         }
     }
 
-    private void restartOrRefuse(Request.Write write, Consumer<Response> responder, long arrivalNanos) {
-        if (!tryAwaitCapacity(arrivalNanos, () -> startWrite(write, responder, arrivalNanos))) {
+    private void restartOrRefuse(Request.Write write, Consumer<Response> responder, Arrival arrival) {
+        if (!tryAwaitCapacity(arrival, () -> startWrite(write, responder, arrival))) {
             responder.accept(errorResponses.createOverloaded(write.arcId()));
         }
     }
@@ -137,8 +132,8 @@ public final class WriteService {
      * Schedules {@code retry}, unless another write waits or this one has timed out. A follower applies a write after its
      * acknowledgement, so a single client can find the memory of a node taken by its own previous write. That is no overload.
      */
-    private boolean tryAwaitCapacity(long arrivalNanos, Runnable retry) {
-        if (isWriteAwaitingCapacity || context.getNanos() - arrivalNanos >= CAPACITY_TIMEOUT_NANOS) {
+    private boolean tryAwaitCapacity(Arrival arrival, Runnable retry) {
+        if (isWriteAwaitingCapacity || context.getNanos() - arrival.capacityDeadlineNanos() >= 0) {
             return false;
         }
         isWriteAwaitingCapacity = true;
@@ -153,7 +148,7 @@ public final class WriteService {
         private final ArcReplica replica;
         private final Request.Write write;
         private final Consumer<Response> responder;
-        private final long arrivalNanos;
+        private final Arrival arrival;
         private final long deadlineNanos = context.getNanos() + WAIT_NANOS;
         /** Above 0, this attempt may be in a transaction, so no refusal may claim that it had no effect. */
         private int proposalCount;
@@ -161,8 +156,8 @@ public final class WriteService {
         private byte @Nullable [] encodedCommand;
         private @Nullable Command largeCommand;
 
-        PendingWrite(ArcReplica replica, Request.Write write, Consumer<Response> responder, long arrivalNanos) {
-            this.arrivalNanos = arrivalNanos;
+        PendingWrite(ArcReplica replica, Request.Write write, Consumer<Response> responder, Arrival arrival) {
+            this.arrival = arrival;
             this.replica = replica;
             this.write = write;
             this.responder = responder;
@@ -217,16 +212,21 @@ public final class WriteService {
             return !scans.isEmpty();
         }
 
-        private void onDependenciesRead(long chargedBytes) {
-            if (chargedBytes > 0 && isNewForLeader(write)) {
-                paceWrite(
-                        write,
-                        responder,
-                        arrivalNanos,
-                        chargedBytes,
-                        () -> new PendingWrite(replica, write, responder, arrivalNanos).admit());
-            } else {
+        private void onDependenciesRead(long byteCount) {
+            if (byteCount <= WorkingSet.MAX_JSON_BYTES || !isNewForLeader(write)) {
                 admit();
+            } else if (arrival.requestClass() == RequestClass.SMALL && !write.isRetry()) {
+                refuse(
+                        ErrorCode.TOO_LARGE,
+                        "the write reads " + byteCount + " bytes, but its connection is for small requests");
+            } else {
+                pacer.submitLargeEvaluation(
+                        byteCount,
+                        arrival.capacityDeadlineNanos(),
+                        onAnswered -> new PendingWrite(
+                                        replica, write, responder.andThen(_ -> onAnswered.run()), arrival)
+                                .admit(),
+                        () -> responder.accept(errorResponses.createOverloaded(write.arcId())));
             }
         }
 
@@ -302,7 +302,7 @@ public final class WriteService {
         }
 
         private void awaitCapacity() {
-            if (!tryAwaitCapacity(arrivalNanos, this::admit)) {
+            if (!tryAwaitCapacity(arrival, this::admit)) {
                 context.counters().increment(Counter.OVERLOAD_REFUSALS);
                 refuse(ErrorCode.OVERLOADED, "node " + context.nodeId() + " has too many bytes of writes in progress");
             }

@@ -6,7 +6,6 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.protocol.Scan;
-import io.arcstore.storage.api.DocumentCursor;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

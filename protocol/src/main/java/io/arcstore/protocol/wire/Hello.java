@@ -3,7 +3,7 @@ package io.arcstore.protocol.wire;
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
-import io.arcstore.protocol.ReadClass;
+import io.arcstore.protocol.RequestClass;
 import org.jspecify.annotations.Nullable;
 
 /** The first frame of a connection, from the side that opened it. {@code toString} omits the token. */
@@ -11,14 +11,15 @@ public sealed interface Hello {
     /**
      * Opens a connection for {@link RequestFrame}s.
      *
-     * @param readClass null stands for {@link ReadClass#MIXED}
+     * @param requestClass null stands for {@link RequestClass#MIXED}
      * @param readTimeoutMillis how long the client waits for a read, or 0 if it does not say
      */
     @Tag(42908)
     record Client(
             String token,
-            @OptionalField(1) @Nullable ReadClass readClass,
-            @OptionalField(2) long readTimeoutMillis) implements Hello {
+            @OptionalField(1) @Nullable RequestClass requestClass,
+            @OptionalField(2) long readTimeoutMillis)
+            implements Hello {
         public Client(String token) {
             this(token, null, 0);
         }

@@ -4,8 +4,8 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.RequestHandler;
-import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.Frames;
@@ -46,7 +46,7 @@ final class ClientSession implements Session, ReplyChannel {
     private final Shared shared;
     private final ClientAuthorizer authorizer;
     private final ConnectionVersion version;
-    private final ReadClass readClass;
+    private final RequestClass requestClass;
     private final long readTimeoutNanos;
     private final RequestBudget.Account account;
     private final ClientConcurrency.Client activity;
@@ -69,7 +69,7 @@ final class ClientSession implements Session, ReplyChannel {
             Hello.Client hello,
             ClientAuthorizer authorizer,
             ConnectionVersion version) {
-        this.readClass = Objects.requireNonNullElse(hello.readClass(), ReadClass.MIXED);
+        this.requestClass = Objects.requireNonNullElse(hello.requestClass(), RequestClass.MIXED);
         this.readTimeoutNanos = hello.readTimeoutMillis() > 0
                 ? TimeUnit.MILLISECONDS.toNanos(hello.readTimeoutMillis())
                 : DEFAULT_READ_TIMEOUT_NANOS;
@@ -145,8 +145,8 @@ final class ClientSession implements Session, ReplyChannel {
     }
 
     @Override
-    public ReadClass getReadClass() {
-        return readClass;
+    public RequestClass getRequestClass() {
+        return requestClass;
     }
 
     @Override
@@ -221,7 +221,7 @@ final class ClientSession implements Session, ReplyChannel {
     private void sendResponse(long callId, Response response) {
         // On a connection for small requests, TOO_LARGE only redirects the client to its other connection.
         if (response instanceof Response.ErrorResponse errorResponse
-                && !(readClass == ReadClass.SMALL && errorResponse.code() == ErrorCode.TOO_LARGE)) {
+                && !(requestClass == RequestClass.SMALL && errorResponse.code() == ErrorCode.TOO_LARGE)) {
             shared.metrics().countError(errorResponse.code().name());
         }
         ResponseFrame frame = new ResponseFrame(callId, version.downgradeResponse(response));

@@ -5,11 +5,10 @@ import static io.arcstore.server.TestNode.TOKEN;
 import static io.arcstore.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.protocol.ReadClass;
-import io.arcstore.model.Arc;
 import io.arcstore.client.Addresses;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.AccessToken;
+import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
@@ -24,6 +23,7 @@ import io.arcstore.model.planner.InitialPlacement;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.wire.Codec;
@@ -310,9 +310,9 @@ class NodeNetworkTest {
         Position root = PositionCodec.encode(Coordinate.parse("users/1"), RootDepths.DEFAULT);
         Arc arc = client.fetchTopology().getArcIndex().findContaining(root);
         Socket socket = openSocket();
-        exchangeHellos(socket, Release.CURRENT.formatVersion(), new Hello.Client(TOKEN, ReadClass.SMALL, 0));
+        exchangeHellos(socket, Release.CURRENT.formatVersion(), new Hello.Client(TOKEN, RequestClass.SMALL, 0));
 
-        assertThat(exchangeRequest(socket, new Request.Read(arc.id(), arc.getEpoch(), root, List.of(Scan.ofDocument(root)))))
+        assertThat(callNode(socket, new Request.Read(arc.id(), arc.getEpoch(), root, List.of(Scan.ofDocument(root)))))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
         assertThat(client.get("users/1").orElseThrow().getJson()).isEqualTo(json);
     }

@@ -9,8 +9,8 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.protocol.ReadClass;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.verification.history.Mutation;
@@ -29,7 +29,8 @@ class HeavyUserTest extends Scenario {
     private static final int DEEP_DOCUMENT_COUNT = 2000;
     private static final String OTHER_ROOT = "users/2";
 
-    private record Channel(ReadClass getReadClass, long getReadTimeoutNanos, boolean isClosed) implements ReplyChannel {
+    private record Channel(RequestClass getRequestClass, long getReadTimeoutNanos, boolean isClosed)
+            implements ReplyChannel {
         @Override
         public boolean hasCapacity() {
             return true;
@@ -59,18 +60,18 @@ class HeavyUserTest extends Scenario {
     @Test
     void longScanStopsAtTheTimeoutOfItsClientOrWithItsConnection() {
         storeDeepDocuments();
-        assertThat(readOrders(new Channel(ReadClass.LARGE, 60 * SECOND, false)))
+        assertThat(readOrders(new Channel(RequestClass.LARGE, 60 * SECOND, false)))
                 .isInstanceOf(Response.ReadResult.class);
-        assertThat(readOrders(new Channel(ReadClass.LARGE, 1, false)))
+        assertThat(readOrders(new Channel(RequestClass.LARGE, 1, false)))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
-        assertThat(readOrders(new Channel(ReadClass.LARGE, 60 * SECOND, true)))
+        assertThat(readOrders(new Channel(RequestClass.LARGE, 60 * SECOND, true)))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
     }
 
     @Test
     void connectionForSmallReadsGetsNoLongScan() {
         storeDeepDocuments();
-        assertThat(readOrders(new Channel(ReadClass.SMALL, 60 * SECOND, false)))
+        assertThat(readOrders(new Channel(RequestClass.SMALL, 60 * SECOND, false)))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
     }
 
@@ -78,9 +79,9 @@ class HeavyUserTest extends Scenario {
     void connectionForSmallReadsGetsNoLargeResult() {
         client.setPadding(() -> 300 << 10);
         client.put(ORDERS + "/1", OLD_VALUE).awaitValue();
-        assertThat(readOrders(new Channel(ReadClass.SMALL, 60 * SECOND, false)))
+        assertThat(readOrders(new Channel(RequestClass.SMALL, 60 * SECOND, false)))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
-        assertThat(readOrders(new Channel(ReadClass.MIXED, 60 * SECOND, false)))
+        assertThat(readOrders(new Channel(RequestClass.MIXED, 60 * SECOND, false)))
                 .isInstanceOf(Response.ReadResult.class);
     }
 
