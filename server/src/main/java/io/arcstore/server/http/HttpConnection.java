@@ -3,6 +3,7 @@ package io.arcstore.server.http;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -46,6 +47,9 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private static final int MAX_INLINE_BYTES = 64 << 10;
     private static final long MAX_DISCARDED_BYTES = 64L << 20;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+
+    /** A read waits one stall timeout for the memory of a large response, so those that hold it must be found much sooner. */
+    private static final int PROGRESS_CHECKS_PER_STALL_TIMEOUT = 10;
 
     private final HttpService<B> service;
     private final HttpApplication<B> application;
@@ -101,8 +105,7 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
             Duration stallTimeout = service.stallTimeout;
             if (upload != null) {
                 refuseTruncatedBody(upload, "no data arrived for " + stallTimeout.toMillis() + " ms");
-            } else if (stallTimeout.multipliedBy(idleEventCount).compareTo(IDLE_TIMEOUT) >= 0
-                    || (!idle.isFirst() && replyReservation.isDelayingOthers())) {
+            } else if (stallTimeout.multipliedBy(idleEventCount).compareTo(IDLE_TIMEOUT) >= 0) {
                 channel.close();
             }
         }
@@ -295,7 +298,14 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
             response.headers().set("Connection", isLast ? "close" : "keep-alive");
         }
         chargeBytes((replyReservation.isHeld() ? 0 : response.content().readableBytes()) - chargedBytes);
-        channel.writeAndFlush(response).addListener(write -> {
+        ChannelFuture transmission = replyReservation.isHeld()
+                ? SlicedResponseWriter.writeResponse(
+                        channel,
+                        response,
+                        service.stallTimeout.dividedBy(PROGRESS_CHECKS_PER_STALL_TIMEOUT),
+                        replyReservation::isDelayingOthers)
+                : channel.writeAndFlush(response);
+        transmission.addListener(write -> {
             chargeBytes(-chargedBytes);
             replyReservation.release();
             service.activeRequestCount.decrementAndGet();

@@ -48,6 +48,8 @@ final class GatewayFixture implements AutoCloseable {
     /** Every call of the client completes when, and fails as, this future does. */
     volatile CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
 
+    volatile String documentText = DOCUMENT;
+
     final Gateway gateway;
     private final HttpClient http =
             HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
@@ -115,13 +117,13 @@ final class GatewayFixture implements AutoCloseable {
         gateway.close();
     }
 
-    private static Object createResult(String methodName) {
+    private Object createResult(String methodName) {
         List<Member> members = IntStream.rangeClosed(1, 3)
                 .mapToObj(number -> new Member("n" + number, "node" + number + ":1", "z1", "m" + number, 1, false))
                 .toList();
         Topology topology = Topology.create(InitialPlacement.create("test", ClusterSettings.DEFAULT, members));
         Position position = PositionCodec.encode(Coordinate.parse("users/1/profile"), RootDepths.DEFAULT);
-        Document document = new Document(new StoredDocument(position, 41, DOCUMENT.getBytes(UTF_8)));
+        Document document = new Document(new StoredDocument(position, 41, documentText.getBytes(UTF_8)));
         return switch (methodName) {
             case "readAsync" ->
                 new Page(1, List.of("n1", "n2"), List.of(new SubringResult("profile", List.of(document), null)));

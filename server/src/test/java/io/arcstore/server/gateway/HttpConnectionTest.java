@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -86,6 +88,39 @@ class HttpConnectionTest {
                 Socket socket = shortTimeout.openSocket(formatHead(PUT, "Content-Length: 5") + "123")) {
             assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("no data arrived for 200 ms");
             assertThat(shortTimeout.calls).isEmpty();
+        }
+    }
+
+    @Test
+    void largeResponsesArriveWholeAndInOrder() throws Exception {
+        fixture.documentText = IntStream.range(0, 200_000).boxed().toList().toString();
+        String target = " /v1/documents/users/1/profile";
+        String[] responses = fixture.exchangeText(
+                        formatHead("GET" + target) + formatHead("HEAD" + target) + formatHead("GET" + target))
+                .split("(?=HTTP/1.1 200)");
+        assertThat(Stream.of(responses).map(response -> response.split("\r\n\r\n", 2)[1]))
+                .containsExactly(fixture.documentText, "", fixture.documentText);
+    }
+
+    @Test
+    void clientThatStopsReadingDelaysNoSmallResponseAndYieldsToALargeOne() throws Exception {
+        String path = "/v1/documents/users/1/profile";
+        String largeText = '"' + "x".repeat(32 << 20) + '"';
+        try (GatewayFixture smallBudget = new GatewayFixture(Duration.ofSeconds(10), 1 << 20)) {
+            smallBudget.documentText = largeText;
+            try (Socket stalled = smallBudget.openSocket(formatHead("GET " + path))) {
+                assertThat(stalled.getInputStream().readNBytes(12))
+                        .asString(UTF_8)
+                        .isEqualTo("HTTP/1.1 200");
+
+                smallBudget.documentText = "1";
+                assertThat(smallBudget.sendRequest("GET", path, "").body()).isEqualTo("1");
+                smallBudget.documentText = largeText;
+                assertThat(smallBudget.sendRequest("GET", path, "").body().length())
+                        .isEqualTo(largeText.length());
+
+                assertThat(stalled.getInputStream().readAllBytes().length).isLessThan(largeText.length());
+            }
         }
     }
 
