@@ -35,7 +35,7 @@ public final class ArcScanner {
     private static final ScanLimit EXPORT_LIMIT = ScanLimit.stopAfter(1792 << 10);
 
     /** While the node serves pages, it builds large results at this rate. */
-    private static final long LARGE_RESULT_BYTES_PER_SECOND = 96 << 20;
+    private static final long LARGE_RESULT_BYTES_PER_SECOND = 48 << 20;
 
     /** A slice of 4,096 steps, at the default size of a small reply, takes about as long as the scan of such a reply. */
     private static final int REPLY_BYTES_PER_STEP = 64;

@@ -23,16 +23,19 @@ import java.util.function.LongConsumer;
  */
 final class WritePacer {
     /** Of the writes that one node leads. It also applies those of other leaders. */
-    private static final long BYTES_PER_SECOND = 16 << 20;
+    private static final long BYTES_PER_SECOND = 8 << 20;
 
     /** A patched document passes through neither the network nor the log. */
-    private static final int READ_BYTES_PER_CHARGED_BYTE = 4;
+    private static final int READ_BYTES_PER_CHARGED_BYTE = 8;
 
     /** Two of the largest documents, so that one is evaluated while the other patch is replicated. */
     private static final long MAX_EVALUATION_BYTES = 2L * ScanLimit.MAX_DOCUMENT_REPLY_BYTES;
 
     /** A write to an arc without a quorum gets no answer, and must not block those of other arcs. */
     private static final long EVALUATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Below a third of the default write timeout, after which a client sends a duplicate, and a refusal no longer settles the outcome. */
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long LARGE_SIZE_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -70,29 +73,29 @@ final class WritePacer {
         this.pacer = new BulkPacer(scheduler, scanner.getPageActivity(), BYTES_PER_SECOND);
     }
 
-    /** Runs {@code task} in its turn, or {@code onTimeout} if that comes after {@code deadlineNanos}. */
-    void submitLargeWrite(long byteCount, long deadlineNanos, Runnable task, Runnable onTimeout) {
-        pacer.submitTask(byteCount, () -> scheduler.getNanos() - deadlineNanos >= 0, task, onTimeout);
+    /** Runs {@code task} in its turn, or {@code onTimeout} if that comes too long after {@code arrivalNanos}. */
+    void submitLargeWrite(long byteCount, long arrivalNanos, Runnable task, Runnable onTimeout) {
+        pacer.submitTask(byteCount, () -> isExpired(arrivalNanos), task, onTimeout);
     }
 
     /**
      * The same for a small write that reads {@code byteCount} bytes of documents. No budget of the log sees that cost, so only a
      * few are in progress, also without pages. {@code task} gets the action to run when the write has been answered.
      */
-    void submitLargeEvaluation(long byteCount, long deadlineNanos, Consumer<Runnable> task, Runnable onTimeout) {
+    void submitLargeEvaluation(long byteCount, long arrivalNanos, Consumer<Runnable> task, Runnable onTimeout) {
         evaluations.acquire(byteCount, () -> {
             Evaluation evaluation = new Evaluation(byteCount);
             Runnable onExpired = () -> {
                 onTimeout.run();
                 evaluation.release();
             };
-            if (scheduler.getNanos() - deadlineNanos >= 0) {
+            if (isExpired(arrivalNanos)) {
                 onExpired.run();
                 return;
             }
             submitLargeWrite(
                     byteCount / READ_BYTES_PER_CHARGED_BYTE,
-                    deadlineNanos,
+                    arrivalNanos,
                     () -> {
                         scheduler.schedule(EVALUATION_TIMEOUT_NANOS, evaluation::release);
                         task.accept(evaluation::release);
@@ -112,6 +115,10 @@ final class WritePacer {
         if (read.callbacks.size() == 1) {
             scanner.fillCache(machine, root, scans, byteCount -> finishRead(scans, read, byteCount));
         }
+    }
+
+    private boolean isExpired(long arrivalNanos) {
+        return scheduler.getNanos() - arrivalNanos >= MAX_WAIT_NANOS;
     }
 
     private void finishRead(List<Scan> scans, DependencyRead read, long byteCount) {

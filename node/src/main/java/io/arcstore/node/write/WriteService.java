@@ -61,7 +61,7 @@ public final class WriteService {
     }
 
     /** What holds for an attempt however often it is restarted. */
-    private record Arrival(long capacityDeadlineNanos, RequestClass requestClass) {}
+    private record Arrival(long nanos, RequestClass requestClass) {}
 
     public WriteService(NodeContext context, ReplicaRegistry replicas, ArcScanner scanner, UnsealRequester unsealer) {
         this.pacer = new WritePacer(context.scheduler(), scanner);
@@ -75,11 +75,11 @@ public final class WriteService {
 
     public void onWrite(Request.Write write, RequestClass requestClass, Consumer<Response> responder) {
         context.counters().add(Counter.WRITES, write.canTakeEffect() ? 1 : 0);
-        Arrival arrival = new Arrival(context.getNanos() + CAPACITY_TIMEOUT_NANOS, requestClass);
+        Arrival arrival = new Arrival(context.getNanos(), requestClass);
         if (WriteValidator.isLarge(write) && isNewForLeader(write)) {
             pacer.submitLargeWrite(
                     Mutation.countBytes(write.mutations()),
-                    arrival.capacityDeadlineNanos(),
+                    arrival.nanos(),
                     () -> startWrite(write, responder, arrival),
                     () -> responder.accept(errorResponses.createOverloaded(write.arcId())));
         } else {
@@ -133,7 +133,7 @@ public final class WriteService {
      * acknowledgement, so a single client can find the memory of a node taken by its own previous write. That is no overload.
      */
     private boolean tryAwaitCapacity(Arrival arrival, Runnable retry) {
-        if (isWriteAwaitingCapacity || context.getNanos() - arrival.capacityDeadlineNanos() >= 0) {
+        if (isWriteAwaitingCapacity || context.getNanos() - arrival.nanos() >= CAPACITY_TIMEOUT_NANOS) {
             return false;
         }
         isWriteAwaitingCapacity = true;
@@ -222,7 +222,7 @@ public final class WriteService {
             } else {
                 pacer.submitLargeEvaluation(
                         byteCount,
-                        arrival.capacityDeadlineNanos(),
+                        arrival.nanos(),
                         onAnswered -> new PendingWrite(
                                         replica, write, responder.andThen(_ -> onAnswered.run()), arrival)
                                 .admit(),
