@@ -99,8 +99,8 @@ final class NettyClient implements ArcstoreClient {
     public CompletableFuture<Long> batchAsync(List<Operation> operations) {
         List<Operation> copy = List.copyOf(operations);
         long writeTimeoutNanos = options.writeTimeout().toNanos();
-        DataCall<Long> write = (router, timeoutNanos, onSuccess, onFailure) ->
-                router.write(copy, timeoutNanos, onSuccess::accept, onFailure);
+        DataCall<Long> write =
+                (router, timeoutNanos, onSuccess, onFailure) -> router.write(copy, timeoutNanos, onSuccess, onFailure);
         return isLarge(copy)
                 ? submitCall(
                         selectBulkLoop(),

@@ -105,7 +105,9 @@ class HeavyUserTest extends Scenario {
         List<Reply<Long>> writes = IntStream.range(0, 10)
                 .mapToObj(_ -> client.write(List.of(mutation)))
                 .toList();
-        servePages(10);
+        while (writes.stream().noneMatch(Reply::isDone)) {
+            servePages(1);
+        }
 
         client.put(OTHER_ROOT + "/profile", NEW_VALUE).awaitValue();
 
