@@ -1,7 +1,6 @@
 package io.arcstore.model;
 
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 
 /**
  * Cluster-wide settings. {@code rootDepths} never changes.
@@ -19,7 +18,7 @@ public record ClusterSettings(
         long maxArcBytes,
         long rebuildDelayMillis,
         int replicasPerNode,
-        @OptionalField(1) @Since(4) boolean isReplicationFactorExplicit) {
+        @OptionalField(1) boolean isReplicationFactorExplicit) {
     private static final int DEFAULT_REPLICAS_PER_NODE = 60;
 
     public static final ClusterSettings DEFAULT =

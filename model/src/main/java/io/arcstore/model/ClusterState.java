@@ -1,7 +1,6 @@
 package io.arcstore.model;
 
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +24,9 @@ public record ClusterState(
         List<String> drainedNodeIds,
         boolean isRebalancing,
         List<AccessToken> tokens,
-        @OptionalField(1) @Since(4) @Nullable ClusterVersion version,
-        @OptionalField(11) @Since(4) List<History.Recovery> recoveries,
-        @OptionalField(12) @Since(4) List<String> removedAddresses) {
+        @OptionalField(1) @Nullable ClusterVersion version,
+        @OptionalField(11) List<History.Recovery> recoveries,
+        @OptionalField(12) List<String> removedAddresses) {
     /** Creates the state of a new cluster. */
     public ClusterState(
             long updatedEpoch,

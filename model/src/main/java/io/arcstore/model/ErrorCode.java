@@ -1,6 +1,5 @@
 package io.arcstore.model;
 
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
 /** Why a request failed. After a write, only {@link #OUTCOME_UNKNOWN} means that it may have been applied. */
@@ -37,7 +36,6 @@ public enum ErrorCode {
     RESUME_REFUSED,
     /** The request needs a key range that is damaged on every owner. */
     @Tag(1300)
-    @Since(4)
     DATA_DAMAGED,
     /** Native protocol only: the arc has changed since the epoch of the request. */
     @Tag(1719)

@@ -1,7 +1,6 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Extent;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
 /** The calls of backup and restore to one arc. Each is answered with a {@link Response.PartitionResult}. */
@@ -32,7 +31,6 @@ public sealed interface BackupRequest extends Request {
      * STALE_EPOCH unless the arc has exactly {@code extent}, and with DRAINING like a write.
      */
     @Tag(21320)
-    @Since(4)
     record AdvanceArcVersion(long arcId, Extent extent, long minVersion) implements BackupRequest {
         /** Leaves more versions to writes than they can use up. */
         public static final long MAX_VERSION = Long.MAX_VALUE - (1L << 60);

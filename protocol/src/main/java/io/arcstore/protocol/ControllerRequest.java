@@ -5,7 +5,6 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
 import io.arcstore.model.Release;
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +110,6 @@ public sealed interface ControllerRequest extends Request {
      * member runs it.
      */
     @Tag(31207)
-    @Since(4)
     record FinalizeUpgrade(Release release) implements ControllerRequest {}
 
     /** What a {@link ChangeMembers} does. */

@@ -1,6 +1,5 @@
 package io.arcstore.protocol;
 
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
 /** A request that the process of any node answers from its credentials and its topology. */
@@ -10,7 +9,6 @@ public sealed interface CredentialRequest extends Request {
      * node whose topology is older than {@code minEpoch} answers UNAVAILABLE.
      */
     @Tag(18731)
-    @Since(4)
     record ResolveToken(String token, long minEpoch) implements CredentialRequest {
         /** Omits the token. */
         @Override
@@ -21,6 +19,5 @@ public sealed interface CredentialRequest extends Request {
 
     /** Asks for the {@link CredentialResponse.Fingerprint} of a node. */
     @Tag(18732)
-    @Since(4)
     record GetFingerprint() implements CredentialRequest {}
 }

@@ -1,18 +1,15 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.AccessToken;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
 /** An answer to a {@link CredentialRequest}. */
 public sealed interface CredentialResponse extends Response {
     /** The token is in force. */
     @Tag(18733)
-    @Since(4)
     record Permissions(AccessToken token) implements CredentialResponse {}
 
     /** Identifies the root tokens, the trusted authorities and the issuer of the certificate that a node has loaded. */
     @Tag(18734)
-    @Since(4)
     record Fingerprint(String value) implements CredentialResponse {}
 }

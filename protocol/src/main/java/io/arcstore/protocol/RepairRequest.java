@@ -17,7 +17,6 @@ public sealed interface RepairRequest extends Request {
      * @param includesState is set only by release 0.2.0, and is refused
      */
     @Tag(1300)
-    @Since(4)
     record ReadIntervals(long arcId, long minIndex, long minTerm, List<Interval> intervals, boolean includesState)
             implements RepairRequest {}
 
@@ -28,7 +27,6 @@ public sealed interface RepairRequest extends Request {
      * @param end null lets the receiver end after a chunk of documents
      */
     @Tag(1301)
-    @Since(4)
     record ComputeChecksum(
             long arcId,
             long index,
@@ -38,12 +36,10 @@ public sealed interface RepairRequest extends Request {
 
     /** A leader of release 0.2.0 sends it before it logs {@code split}. The answer is {@link Response.Done}. */
     @Tag(1303)
-    @Since(4)
     record ConfirmSplit(long arcId, long index, long term, Split split) implements RepairRequest {}
 
     /** Tells a replica that its documents in {@code interval}, or for null its state, differ from those of a majority. */
     @Tag(1302)
-    @Since(4)
     record ReportDivergence(long arcId, @Nullable Interval interval) implements RepairRequest {}
 
     /** Makes the receiver's replica apply nothing until a snapshot replaces it. {@link Response.Done} follows once that is durable. */

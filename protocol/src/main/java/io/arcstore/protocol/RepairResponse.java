@@ -20,7 +20,6 @@ public sealed interface RepairResponse extends Response {
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Tag(1300)
-    @Since(4)
     record IntervalContents(
             long appliedIndex,
             long appliedTerm,
@@ -33,17 +32,14 @@ public sealed interface RepairResponse extends Response {
 
     /** A hash of the positions, versions and texts of the documents before {@code end}, and the last version of their arc. */
     @Tag(1301)
-    @Since(4)
     record Checksum(long hash, long lastVersion, long byteCount, Position end) implements RepairResponse {}
 
     /** How many files of a node were damaged. */
     @Tag(1302)
-    @Since(4)
     record FileVerification(int damagedFileCount) implements RepairResponse {}
 
     /** How many checksums differed between the owners of an arc, and for how many of those no majority agreed. */
     @Tag(1303)
-    @Since(4)
     record Comparison(int mismatchCount, int unresolvedCount) implements RepairResponse {}
 
     /** The files in which overrides have saved documents on one node. */

@@ -124,7 +124,6 @@ public sealed interface Request
 
     /** Tells a node of a history that the sender has seen, and that the node is behind or diverges from. */
     @Tag(1320)
-    @Since(4)
     record ReportHistory(String clusterId, History history) implements Request {}
 
     /** Asks a node for its own {@link Response.NodeStatus}. */

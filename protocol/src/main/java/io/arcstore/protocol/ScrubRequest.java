@@ -7,12 +7,10 @@ import io.arcstore.model.format.Tag;
 public sealed interface ScrubRequest extends Request {
     /** Reads every file of the document store. The answer is a {@link RepairResponse.FileVerification}. */
     @Tag(1310)
-    @Since(4)
     record VerifyFiles() implements ScrubRequest {}
 
     /** Makes the leader of an arc compare all of its replicas. The answer is a {@link RepairResponse.Comparison}. */
     @Tag(1311)
-    @Since(4)
     record CompareReplicas(long arcId) implements ScrubRequest {}
 
     /**
@@ -21,7 +19,6 @@ public sealed interface ScrubRequest extends Request {
      * @param acceptsLoss whether to salvage the arcs that no owner has intact, which empties the intervals without a current copy
      */
     @Tag(1312)
-    @Since(4)
     record RepairDamage(boolean acceptsLoss) implements ScrubRequest {}
 
     /** Asks what overrides have saved on the node. The answer is a {@link RepairResponse.SavedFileList}. */

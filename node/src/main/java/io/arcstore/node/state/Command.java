@@ -5,7 +5,6 @@ import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
@@ -74,11 +73,9 @@ public sealed interface Command {
 
     /** Changes nothing. Each replica retains a snapshot at this entry, so that their checksums are comparable. */
     @Tag(1300)
-    @Since(4)
     record BeginComparison() implements Command {}
 
     /** Makes every later version exceed {@code minVersion}, if the arc still has {@code extent}. */
     @Tag(21320)
-    @Since(4)
     record AdvanceVersion(Extent extent, long minVersion) implements Command {}
 }
