@@ -7,7 +7,7 @@ import io.arcstore.cli.cluster.Polling;
 import io.arcstore.cli.cluster.Processes;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.options.ClusterFile;
-import io.arcstore.storage.SharedMemoryFile;
+import io.arcstore.storage.log.SharedMemoryFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

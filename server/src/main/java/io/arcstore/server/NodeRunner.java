@@ -1,8 +1,8 @@
 package io.arcstore.server;
 
 import io.arcstore.server.net.NodeConfiguration;
-import io.arcstore.storage.CorruptDataException;
 import io.arcstore.storage.DataDirectory;
+import io.arcstore.storage.common.CorruptDataException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

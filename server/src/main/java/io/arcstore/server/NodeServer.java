@@ -16,7 +16,7 @@ import io.arcstore.server.net.NodeLoop;
 import io.arcstore.server.net.NodeNetwork;
 import io.arcstore.storage.DataDirectory;
 import io.arcstore.storage.SavedDirectory;
-import io.arcstore.storage.SharedMemoryFile;
+import io.arcstore.storage.log.SharedMemoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,10 @@
 package io.arcstore.storage;
 
+import io.arcstore.storage.common.DurableFiles;
+import io.arcstore.storage.documents.RocksDocumentStore;
+import io.arcstore.storage.log.SegmentFiles;
+import io.arcstore.storage.log.SegmentLogStore;
+import io.arcstore.storage.space.DataDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -113,7 +118,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Opens both stores. Damage that they cannot contain is a {@link CorruptDataException}: from here, from the replay of the log, from
+     * Opens both stores. Damage that they cannot contain is a {@code CorruptDataException}: from here, from the replay of the log, from
      * the loading of the metadata, or later through {@code onFatalError}.
      *
      * @param memoryBudgetBytes the native memory for memtables, block cache, indexes and filters together

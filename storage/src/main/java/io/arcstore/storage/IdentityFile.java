@@ -1,5 +1,7 @@
 package io.arcstore.storage;
 
+import io.arcstore.storage.common.CorruptDataException;
+import io.arcstore.storage.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -4,6 +4,7 @@ import io.arcstore.model.PositionCodec;
 import io.arcstore.model.SavedFile;
 import io.arcstore.model.json.JsonLineWriter;
 import io.arcstore.storage.api.SavedFiles;
+import io.arcstore.storage.common.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,4 +1,4 @@
-/** The shared write-ahead log and the RocksDB document store. */
+/** The data directory of a node, which opens the log and the document store. */
 @NullMarked
 package io.arcstore.storage;
 

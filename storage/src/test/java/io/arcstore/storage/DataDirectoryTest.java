@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.arcstore.storage.api.StoreOperation.PutMetadata;
+import io.arcstore.storage.common.CorruptDataException;
+import io.arcstore.storage.common.DurableFiles;
+import io.arcstore.storage.log.ReplayTranscript;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

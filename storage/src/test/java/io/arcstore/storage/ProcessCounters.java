@@ -9,14 +9,14 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Reads the Linux counters of this process, for the benchmarks. */
-final class ProcessCounters {
+public final class ProcessCounters {
     /** Keeps the last sample of each thread, because idle workers exit. */
     private final Map<Path, ThreadSample> samples = new HashMap<>();
 
     private record ThreadSample(String name, long cpuNanos) {}
 
     /** Returns the CPU time so far of the threads whose name starts with {@code namePrefix}. */
-    long sumCpuNanos(String namePrefix) throws IOException {
+    public long sumCpuNanos(String namePrefix) throws IOException {
         for (Path thread : TestFiles.listFiles(Path.of("/proc/self/task"), "")) {
             try {
                 String statistics = Files.readString(thread.resolve("schedstat"));
@@ -33,7 +33,7 @@ final class ProcessCounters {
     }
 
     /** Returns the number on the line of {@code file} that starts with {@code fieldName}. */
-    static long readField(String file, String fieldName) {
+    public static long readField(String file, String fieldName) {
         try {
             return Files.readAllLines(Path.of(file)).stream()
                     .filter(line -> line.startsWith(fieldName))

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Runs the callbacks of a store on the test thread, and records its fatal error. */
-final class TestEventLoop implements Executor {
+public final class TestEventLoop implements Executor {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
@@ -21,20 +21,20 @@ final class TestEventLoop implements Executor {
         callbacks.add(callback);
     }
 
-    void recordFatalError(Throwable error) {
+    public void recordFatalError(Throwable error) {
         fatalError = error;
     }
 
-    Throwable awaitFatalError() {
+    public Throwable awaitFatalError() {
         runUntil(() -> fatalError != null);
         return fatalError;
     }
 
-    void runQueuedCallbacks() {
+    public void runQueuedCallbacks() {
         runUntil(callbacks::isEmpty);
     }
 
-    void runUntil(BooleanSupplier condition) {
+    public void runUntil(BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
             if (fatalError != null && callbacks.isEmpty() && !condition.getAsBoolean()) {

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Inspects and damages the files of a test. */
-final class TestFiles {
+public final class TestFiles {
     private TestFiles() {}
 
-    static List<Path> listFiles(Path directory, String suffix) {
+    public static List<Path> listFiles(Path directory, String suffix) {
         return Stream.of(directory.toFile().list())
                 .filter(name -> name.endsWith(suffix))
                 .sorted()
@@ -18,13 +18,13 @@ final class TestFiles {
                 .toList();
     }
 
-    static long sumFileBytes(Path directory, String suffix) {
+    public static long sumFileBytes(Path directory, String suffix) {
         return listFiles(directory, suffix).stream()
                 .mapToLong(file -> file.toFile().length())
                 .sum();
     }
 
-    static void flipBit(Path file, long offset, int bitIndex) throws IOException {
+    public static void flipBit(Path file, long offset, int bitIndex) throws IOException {
         try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
             content.seek(offset);
             int value = content.read();
@@ -33,7 +33,7 @@ final class TestFiles {
         }
     }
 
-    static void writeZeros(Path file, long offset, int length) throws IOException {
+    public static void writeZeros(Path file, long offset, int length) throws IOException {
         try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
             content.seek(offset);
             content.write(new byte[length]);

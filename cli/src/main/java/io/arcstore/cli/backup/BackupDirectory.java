@@ -3,7 +3,7 @@ package io.arcstore.cli.backup;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.json.JsonReader;
 import io.arcstore.model.json.JsonWriter;
-import io.arcstore.storage.DurableFiles;
+import io.arcstore.storage.common.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;

@@ -4,7 +4,7 @@ import io.arcstore.cli.security.CertificateAuthority;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.client.options.PrivateFiles;
 import io.arcstore.client.options.TokenOptions;
-import io.arcstore.storage.BallastFile;
+import io.arcstore.storage.space.BallastFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

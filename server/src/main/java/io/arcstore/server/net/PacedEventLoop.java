@@ -1,6 +1,6 @@
 package io.arcstore.server.net;
 
-import io.arcstore.storage.BatchPacer;
+import io.arcstore.storage.common.BatchPacer;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;

@@ -1,6 +1,6 @@
 package io.arcstore.verification.faults;
 
-import io.arcstore.storage.SharedMemoryFile;
+import io.arcstore.storage.log.SharedMemoryFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.random.RandomGenerator;

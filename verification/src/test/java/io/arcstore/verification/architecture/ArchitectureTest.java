@@ -1,6 +1,7 @@
 package io.arcstore.verification.architecture;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -70,7 +71,12 @@ class ArchitectureTest {
     void modulesDependOnlyOnLowerLayers() {
         LayeredArchitecture layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
         for (String module : MODULES) {
-            layers = layers.layer(module).definedBy("io.arcstore." + module + (module.equals("storage") ? "" : ".."));
+            var classes = resideInAnyPackage("io.arcstore." + module + "..");
+            layers = layers.layer(module)
+                    .definedBy(
+                            module.equals("storage")
+                                    ? classes.and(resideOutsideOfPackage("io.arcstore.storage.api.."))
+                                    : classes);
         }
         layers = layers.ignoreDependency(
                 resideInAnyPackage("io.arcstore.raft.."), resideInAnyPackage("io.arcstore.model.format"));

@@ -1,4 +1,0 @@
-package io.arcstore.storage;
-
-/** The key prefix that the documents of one root share in one key prefix. */
-record RootKey(int keyPrefix, long hash) {}

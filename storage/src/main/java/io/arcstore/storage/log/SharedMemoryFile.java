@@ -1,0 +1,142 @@
+package io.arcstore.storage.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.security.auth.module.UnixSystem;
+import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.RestartMemory.Watermark;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the {@link RestartMemory} in a mapped file on tmpfs. The file is named after the cluster and the node, not the data directory,
+ * so a process of that node on any other directory replaces it. A running process holds its lock. Without a file, a restart
+ * distrusts the disk, as it does after a reboot.
+ */
+public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SharedMemoryFile.class);
+    private static final long FORMAT_VERSION = 1;
+    private static final int NONCE_OFFSET = 8;
+    private static final int SEQUENCE_OFFSET = 16;
+    private static final int DURABLE_SEQUENCE_OFFSET = 24;
+
+    /** Release 0.2.0 reads and writes only the bytes before this offset. */
+    private static final int LINEAGE_OFFSET = 32;
+
+    private static final int EPOCH_OFFSET = 40;
+    private static final int FILE_BYTES = 48;
+    private static final int USER_ID = (int) new UnixSystem().getUid();
+
+    private final Path directory;
+    private final String nodeId;
+    private ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
+    private @Nullable FileChannel channel;
+
+    /** {@code tmpfsDirectory} must lose its files when the machine restarts. */
+    public SharedMemoryFile(Path tmpfsDirectory, String nodeId) {
+        this.directory = tmpfsDirectory.resolve("arcstore-" + Integer.toUnsignedString(USER_ID));
+        this.nodeId = nodeId;
+    }
+
+    public Path getFile(String clusterId) {
+        return directory.resolve(UUID.nameUUIDFromBytes((clusterId + "\n" + nodeId).getBytes(UTF_8))
+                .toString());
+    }
+
+    @Override
+    public synchronized @Nullable Watermark takeWatermark(String clusterId) {
+        Path file = getFile(clusterId);
+        Watermark watermark;
+        try {
+            // A file that stayed would vouch for a copy of the disk from before this process, so this failure is fatal.
+            watermark = Files.exists(file) && isDirectoryOwned() ? removeFile(file) : null;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        try {
+            createFile(file);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot create {}, so the next restart will count as a reboot: {}", file, exception.toString());
+        }
+        return watermark;
+    }
+
+    @Override
+    public void writeWatermark(Watermark watermark) {
+        // A kill between these stores must not leave the nonce with a sequence of 0.
+        content.putLong(SEQUENCE_OFFSET, watermark.sequence())
+                .putLong(DURABLE_SEQUENCE_OFFSET, watermark.durableSequence())
+                .putLong(LINEAGE_OFFSET, watermark.lineageId())
+                .putLong(EPOCH_OFFSET, watermark.epoch());
+        VarHandle.storeStoreFence();
+        content.putLong(NONCE_OFFSET, watermark.nonce());
+    }
+
+    /** Makes the next process distrust its disk. Any thread may call it. */
+    public synchronized void invalidateWatermark() {
+        content.putLong(0, 0);
+    }
+
+    /** Releases the lock. The node must have stopped sending. */
+    @Override
+    public synchronized void close() throws IOException {
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private static @Nullable Watermark removeFile(Path file) throws IOException {
+        try (FileChannel previous = FileChannel.open(file, READ, WRITE)) {
+            ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES);
+            boolean isValid = previous.tryLock() != null
+                    && previous.read(bytes) >= LINEAGE_OFFSET
+                    && bytes.getLong(0) == FORMAT_VERSION;
+            // A process that has opened this file at the same moment must not get the watermark too.
+            previous.write(ByteBuffer.allocate(Long.BYTES), 0);
+            Files.delete(file);
+            return isValid
+                    ? new Watermark(
+                            bytes.getLong(NONCE_OFFSET),
+                            bytes.getLong(SEQUENCE_OFFSET),
+                            bytes.getLong(DURABLE_SEQUENCE_OFFSET),
+                            bytes.getLong(LINEAGE_OFFSET),
+                            bytes.getLong(EPOCH_OFFSET))
+                    : null;
+        }
+    }
+
+    private void createFile(Path file) throws IOException {
+        String fileSystem = Files.getFileStore(directory.resolveSibling(".")).type();
+        if (!fileSystem.equals("tmpfs")) {
+            throw new IOException("the file system is " + fileSystem + "; expected tmpfs");
+        }
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        if (!isDirectoryOwned()) {
+            throw new IOException(directory + " belongs to another user");
+        }
+        channel = FileChannel.open(file, CREATE_NEW, READ, WRITE);
+        channel.lock();
+        channel.write(ByteBuffer.allocate(FILE_BYTES).putLong(0, FORMAT_VERSION));
+        content = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+    }
+
+    private boolean isDirectoryOwned() throws IOException {
+        return Files.getAttribute(directory, "unix:uid", LinkOption.NOFOLLOW_LINKS)
+                .equals(USER_ID);
+    }
+}

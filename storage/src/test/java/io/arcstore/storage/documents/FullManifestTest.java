@@ -1,0 +1,81 @@
+package io.arcstore.storage.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDBException;
+
+/** The disk has space for the table of a flush, but not for its record in the manifest. */
+class FullManifestTest {
+    private static final int PAGE_BYTES = 4096;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    @Timeout(120)
+    void repeatedFlushSucceedsOnceSpaceIsFree() throws Exception {
+        assumeTrue(runCommand("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", directory.toString()), "needs root");
+        try (ModelledStore store = new ModelledStore(directory)) {
+            RocksDatabase database = store.getStore().getDatabase();
+            failManifestWrite(store, database);
+            for (int attempt = 0; attempt < 3; attempt++) {
+                assertThat(catchThrowable(() -> database.flushMemtables(true))).hasMessageContaining("No space");
+            }
+            Files.delete(directory.resolve("filler"));
+
+            store.flushStore();
+
+            assertThat(database.rocks().getAggregatedLongProperty("rocksdb.num-immutable-mem-table"))
+                    .isZero();
+        } finally {
+            assertThat(runCommand("umount", "--lazy", directory.toString())).isTrue();
+        }
+    }
+
+    /** Flushes with one free page for the table of each column family, until the manifest needs a page too. */
+    private void failManifestWrite(ModelledStore store, RocksDatabase database) throws IOException, RocksDBException {
+        database.rocks()
+                .setOptions(
+                        database.documents(),
+                        MutableColumnFamilyOptions.builder()
+                                .setDisableAutoCompactions(true)
+                                .build());
+        for (int child = 0; ; child++) {
+            store.writeChanges(List.of(store.createPut(0, ModelledStore.encodeChild(0, child), 10)));
+            fillAllButPages(2);
+            Throwable failure = catchThrowable(() -> database.flushMemtables(true));
+            if (failure != null && String.valueOf(failure.getMessage()).contains("MANIFEST")) {
+                return;
+            }
+            Files.delete(directory.resolve("filler"));
+        }
+    }
+
+    private void fillAllButPages(int pageCount) throws IOException {
+        try (RandomAccessFile filler =
+                new RandomAccessFile(directory.resolve("filler").toFile(), "rw")) {
+            assertThatIOException().isThrownBy(() -> {
+                while (true) {
+                    filler.write(new byte[PAGE_BYTES]);
+                }
+            });
+            filler.setLength(filler.length() - (long) pageCount * PAGE_BYTES);
+        }
+    }
+
+    private static boolean runCommand(String... command) throws IOException, InterruptedException {
+        return new ProcessBuilder(command).start().waitFor() == 0;
+    }
+}

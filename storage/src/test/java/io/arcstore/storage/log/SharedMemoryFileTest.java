@@ -1,0 +1,69 @@
+package io.arcstore.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.storage.api.RestartMemory.Watermark;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
+
+class SharedMemoryFileTest {
+    private static final Watermark WATERMARK = new Watermark(7, 42, 41, 5, 3);
+
+    @TempDir(factory = TmpfsDirectoryFactory.class)
+    Path directory;
+
+    static final class TmpfsDirectoryFactory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+                throws IOException {
+            return Files.createTempDirectory(Path.of("/dev/shm"), "junit");
+        }
+    }
+
+    @Test
+    void onlyTheNextProcessOfTheSameNodeAndClusterGetsTheWatermark() throws IOException {
+        try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
+            assertThat(file.takeWatermark("cluster")).isNull();
+            file.writeWatermark(WATERMARK);
+        }
+
+        assertThat(takeWatermark("other", "n1")).isNull();
+        assertThat(takeWatermark("cluster", "n2")).isNull();
+        assertThat(takeWatermark("cluster", "n1")).isEqualTo(WATERMARK);
+        assertThat(takeWatermark("cluster", "n1")).isNotEqualTo(WATERMARK);
+    }
+
+    @Test
+    void laterWritesDoNotUndoAnInvalidation() throws IOException {
+        try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
+            file.takeWatermark("cluster");
+            file.invalidateWatermark();
+            file.writeWatermark(WATERMARK);
+        }
+
+        assertThat(takeWatermark("cluster", "n1")).isNull();
+    }
+
+    @Test
+    void shorterFileOfThePreviousReleaseHasNoLineageAndNoEpoch() throws IOException {
+        try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
+            file.takeWatermark("cluster");
+            file.writeWatermark(WATERMARK);
+            Files.write(file.getFile("cluster"), Arrays.copyOf(Files.readAllBytes(file.getFile("cluster")), 32));
+        }
+        assertThat(takeWatermark("cluster", "n1")).isEqualTo(new Watermark(7, 42, 41, 0, 0));
+    }
+
+    private Watermark takeWatermark(String clusterId, String nodeId) throws IOException {
+        try (SharedMemoryFile file = new SharedMemoryFile(directory, nodeId)) {
+            return file.takeWatermark(clusterId);
+        }
+    }
+}
