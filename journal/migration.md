@@ -61,6 +61,23 @@ to ordinary compactions until such arcs are a quarter of the store.
 Still open: in all six runs the rate stayed near the floor, at 18 to 20 MB/s. The threshold is probably below the tail that this
 cluster has without any migration. Comparing with the tail before the migration should allow more.
 
+## Sending the stored bytes
+
+With [compressed values](compressed-values.md), neither side compresses, and the throttle counts the bytes sent, which are under a third. Since the rate always sat at its floor under load, we raised that from 1/32 to 1/12 of
+the limit, which is about 150 MB/s of JSON. Two transfers run at the floor, with chunks of 8 ms, and bulk reads have 128 KiB of readahead.
+
+`scripts/benchmark-migration --nodes 3 --memory-mib 1024 --shoppers 120000 --rate 1500`, one run each, with five nodes and the load generator on four cores of an overloaded machine:
+
+| MB/s of JSON | Idle | Under load | Page p99 of the 5 s windows of that growth, ms |
+|---|---|---|---|
+| 0.2.0 | 108 | 20 | 15, 500, 115, 65, then 28 to 35 until the run ended |
+| Stored bytes | 150 | 61 | 14, 231, 101, 73, 91, 49, then 8 |
+
+The cores were saturated, first by the new node's JIT compiler, so neither the rates nor the latencies are limits. The changes were not measured one by one.
+
+An upgraded cluster of 40,000 shoppers compressed its stored data within a minute of the finalization, at 600 pages/s and through a `SIGKILL` of one node, with no error and no wrong answer.
+An earlier run, while the machine's load was three times its cores, had 54 errors whose kind we did not record, and no wrong answer.
+
 ## Found on the way
 
 - Over its memory limit, a node dropped its largest retained logs entirely. That includes the tail that a snapshot in transit needs,
