@@ -30,9 +30,8 @@ final class RootIteratorPool {
         private final ByteBuffer upperBoundBytes = ByteBuffer.allocateDirect(RecordCodec.ROOT_PREFIX_BYTES);
         private final DirectSlice upperBound = new DirectSlice(upperBoundBytes, RecordCodec.ROOT_PREFIX_BYTES);
 
-        /** The node caches the documents of a root itself, so the rest of their blocks stays out of the block cache. */
+        /** They fill the block cache. Otherwise each seek would read the whole index of a table that is not in it. */
         private final ReadOptions options = new ReadOptions()
-                .setFillCache(false)
                 .setReadaheadSize(READAHEAD_BYTES)
                 .setMaxSkippableInternalKeys(RocksCursor.MAX_UNREPORTED_TOMBSTONES)
                 .setIterateUpperBound(upperBound);

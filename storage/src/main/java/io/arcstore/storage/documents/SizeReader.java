@@ -30,8 +30,8 @@ final class SizeReader implements AutoCloseable {
 
     private final RocksDatabase database;
 
-    /** Most replicas never serve the blocks around a replaced document, so caching them costs more than it saves. */
-    private final ReadOptions readOptions = new ReadOptions().setFillCache(false);
+    /** They fill the block cache. Otherwise each lookup would read the whole filter of a table that is not in it. */
+    private final ReadOptions readOptions = new ReadOptions();
 
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("arcstore-store-lookup-", 0).daemon().factory());

@@ -18,6 +18,7 @@ import io.arcstore.storage.api.StoreOperation.PutDocument;
 import io.arcstore.storage.api.StoreOperation.PutMetadata;
 import io.arcstore.storage.api.StoreOperation.TrackUsage;
 import io.arcstore.storage.api.StoreSnapshot;
+import io.arcstore.storage.encoding.RecordCodec;
 import io.arcstore.storage.encoding.StoredUsage;
 import io.arcstore.storage.space.DataDisk;
 import java.io.IOException;
@@ -246,6 +247,46 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
         writeBatch(createPuts(100, 0, 999));
 
         assertThat(store.getUsage(ARC_ID).documentCount()).isEqualTo(101_000);
+    }
+
+    @Test
+    void prefetchAfterARestartCachesTheFilterAndTheIndex() throws RocksDBException {
+        restartWithAllDocumentsInTheLastLevel();
+
+        long secondReadBytes = readResult(store, view -> {
+            view.prefetchInterval(0, Interval.ofDocument(encodeChild(0, 0)));
+            return measureBlockReads(() -> view.prefetchInterval(0, Interval.ofDocument(encodeChild(0, 0))));
+        });
+
+        assertThat(secondReadBytes).isZero();
+    }
+
+    @Test
+    void sizeLookupAfterARestartCachesTheFilterAndTheIndex() throws RocksDBException {
+        restartWithAllDocumentsInTheLastLevel();
+        List<byte[]> keys = List.of(RecordCodec.encodeKey(0, encodeChild(0, 0)));
+
+        try (SizeReader reader = new SizeReader(openStore.getDatabase())) {
+            assertThat(measureBlockReads(() -> reader.readUsages(keys))).isPositive();
+            assertThat(measureBlockReads(() -> reader.readUsages(keys))).isZero();
+        }
+    }
+
+    private void restartWithAllDocumentsInTheLastLevel() throws RocksDBException {
+        writeBatch(createPuts(0, 0, 10_000));
+        awaitCallback(store::flush);
+        openStore.getDatabase().rocks().compactRange();
+        reopenStore();
+    }
+
+    /** Returns the bytes of the blocks that {@code task} reads from files on this thread. */
+    private long measureBlockReads(Runnable task) {
+        RocksDB rocks = openStore.getDatabase().rocks();
+        rocks.setPerfLevel(PerfLevel.ENABLE_COUNT);
+        PerfContext counters = rocks.getPerfContext();
+        counters.reset();
+        task.run();
+        return counters.getBlockReadByte();
     }
 
     private void writeSampledArc() {
