@@ -51,9 +51,21 @@ machine with a load average of 65. One run, with no error and no wrong answer; 0
 A run with one client and 2,250 pages/s, without the raised weight, had 5 to 15 ms without a fault, and single seconds of up to 24 (delay), 28 (loss), 148 (CPU), 12 (freeze), 200 (after the pause) and 101 (after the kill).
 A run with 100 clients at that rate is void, because the generator's one core fell 7 s behind.
 
+With leadership transfer (e077b97) against 0.2.0, in the same setup at a load average near 85, one run each. The cells have the median and the worst of the 12 seconds, and the worst of the next 8.
+
+| Page p99, ms | 0.2.0, one client | One client | 20 clients |
+|---|---|---|---|
+| None | 5.4; 10; 7.5 | 4.9; 7.6; 6.8 | 4.4; 6.4; 4.5 |
+| Delay | 46; 182; 40 | 4.8; **29**; 4.5 | 3.6; 13; 4.4 |
+| Freeze | 17; 28; 14 | 4.4; 8.1; 6.0 | 4.8; 10; 6.3 |
+| Pause | 4.6; 20; 26 | 4.2; 15; 9.4 | 4.3; 9.2; **17** |
+| Kill | 7.9; 34; 30 | 6.9; **38**; 6.2 | 7.5; **107**; **17** |
+| Whole run | 43.5 | 6.0 | 6.8 |
+| Pages on a third owner | 1.1% | 0.6% | 0.7% |
+
 ## Open
 
-- In the first second of a kill the median page took 189 ms, so everything on those cores stalled, not only the reads of one node. Three kills in one run gave 367, 328 and 22 ms, and single clients 28 and 58.
+- In the first second of a kill the median page took 189 ms, so everything on those cores stalled, not only the reads of one node. Three kills in one run gave 367, 328 and 22 ms, and single clients 28 to 58, as with 0.2.0.
   We suspect code that runs for the first time, and 100 clients that reconnect from one JVM, but have no profile.
 - A root with an uncommitted entry in a follower's log waits for a frozen leader. Two followers could infer the commit, but the leader's reads would then have to wait for their own uncommitted entries.
 - With 100 clients of 10 reads/s and no verdict from the node, a third owner is touched in 4.0% of the reads under loss, 4.7% under freezes, 4.9% when the slow node changes every 3 s, and 7.4% with a slow disk (modelled).
