@@ -21,6 +21,7 @@ import io.arcstore.cli.data.RestoreCommand;
 import io.arcstore.cli.data.StatusCommand;
 import io.arcstore.cli.gateway.GatewayCommand;
 import java.io.PrintWriter;
+import java.security.Security;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -62,6 +63,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // By default the JDK keeps an address for 30 s and a failure for 10 s, during which a moved node is
+        // unreachable.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 

@@ -46,7 +46,7 @@ public interface ArcstoreClient extends AutoCloseable {
 
     /** Creates a client that contacts no node before its first call, so the cluster need not exist yet. */
     static ArcstoreClient open(ClientOptions options) {
-        return new NettyClient(options);
+        return new NettyClient(options, () -> IoThreads.create(options.ioThreadCount()));
     }
 
     /** Reads one linearizable snapshot of {@code subrings}, which must lie in one root. */

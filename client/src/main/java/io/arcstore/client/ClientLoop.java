@@ -6,12 +6,17 @@ import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.routing.RequestSender;
 import io.arcstore.routing.Router;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +26,12 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
     /** Room in a connection's queue for pings, and for the requests of calls that have ended. */
     private static final int SPARE_QUEUED_REQUESTS = 1024;
 
+    /** Without calls, a client would otherwise lose the cluster once all nodes that it knows are replaced. */
+    private static final long TOPOLOGY_REFRESH_SECONDS = 5;
+
     private final EventLoop eventLoop;
+    private final Bootstrap socketTemplate;
+    private final List<Future<?>> timers;
     private final Connector connector;
     private final Hello hello;
     private final Router router;
@@ -29,17 +39,35 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
     private final long maxQueuedRequests;
     private final Map<String, NodeConnection> connections = new HashMap<>();
 
-    ClientLoop(EventLoop eventLoop, Connector connector, ClientOptions options, RequestClass requestClass) {
+    ClientLoop(
+            EventLoop eventLoop,
+            ChannelFactory<SocketChannel> socketFactory,
+            Connector connector,
+            ClientOptions options,
+            RequestClass requestClass) {
         this.hello = new Hello.Client(
                 options.token(), requestClass, options.readTimeout().toMillis());
         this.eventLoop = eventLoop;
+        this.socketTemplate = new Bootstrap().group(eventLoop).channelFactory(socketFactory);
         this.connector = connector;
         this.submissions = new SubmissionQueue(this);
         this.maxQueuedRequests = (long) options.maxInFlightRequests() + SPARE_QUEUED_REQUESTS;
         this.router = new Router(this, new SplittableRandom(new SecureRandom().nextLong()), this, options.seeds());
         eventLoop.execute(Futures::markIoThread);
-        eventLoop.scheduleWithFixedDelay(
-                () -> List.copyOf(connections.values()).forEach(NodeConnection::checkTimeout), 1, 1, TimeUnit.SECONDS);
+        this.timers = List.of(
+                repeatTask(1, () -> List.copyOf(connections.values()).forEach(NodeConnection::checkTimeout)),
+                repeatTask(
+                        TOPOLOGY_REFRESH_SECONDS,
+                        () -> router.fetchTopology(
+                                TimeUnit.SECONDS.toNanos(TOPOLOGY_REFRESH_SECONDS), topology -> {}, failure -> {})));
+    }
+
+    private Future<?> repeatTask(long intervalSeconds, Runnable task) {
+        return eventLoop.scheduleWithFixedDelay(task, intervalSeconds, intervalSeconds, TimeUnit.SECONDS);
+    }
+
+    boolean isCurrentThread() {
+        return eventLoop.inEventLoop();
     }
 
     /** Returns the router, which only tasks of this loop may use. */
@@ -51,8 +79,17 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
         return submissions;
     }
 
-    /** Ends the calls and the connections. It runs on the loop. */
-    void close() {
+    /** Ends the calls and the connections. Any thread may call it, also after a shared loop has terminated. */
+    void requestClose() {
+        try {
+            defer(this::close);
+        } catch (RejectedExecutionException terminated) {
+            submissions.close();
+        }
+    }
+
+    private void close() {
+        timers.forEach(timer -> timer.cancel(false));
         submissions.close();
         router.close();
         List.copyOf(connections.values()).forEach(connection -> connection.close("the client was closed"));
@@ -64,7 +101,7 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
         if (connection == null) {
             connection = new NodeConnection(address, hello, router, eventLoop, () -> connections.remove(address));
             connections.put(address, connection);
-            connector.openSocket(address, eventLoop, connection);
+            connector.openSocket(address, socketTemplate, connection);
         }
         if (connection.getQueuedRequestCount() < maxQueuedRequests) {
             connection.queueRequest(new RequestFrame(callId, request));

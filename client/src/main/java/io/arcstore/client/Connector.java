@@ -5,15 +5,14 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +39,13 @@ final class Connector implements AutoCloseable {
         this.tls = options.caFile() == null ? null : new ClientTls(options.caFile());
     }
 
-    /** Attaches {@code connection} to a new socket, or closes it. Neither happens before this method returns. */
-    void openSocket(String address, EventLoop eventLoop, NodeConnection connection) {
+    /** Attaches {@code connection} to a new socket on the loop of {@code template}, or closes it. Neither happens before this method returns. */
+    void openSocket(String address, Bootstrap template, NodeConnection connection) {
+        Executor eventLoop = template.config().group();
         CompletableFuture.supplyAsync(
                         () -> new Target(Addresses.resolveAddress(address), tls == null ? null : tls.loadContext()),
                         resolver)
-                .thenAcceptAsync(target -> connectSocket(target, eventLoop, connection), eventLoop)
+                .thenAcceptAsync(target -> connectSocket(target, template, connection), eventLoop)
                 .exceptionallyAsync(
                         failure -> {
                             connection.closeAfterFailure(failure);
@@ -72,14 +72,12 @@ final class Connector implements AutoCloseable {
                 .addLast(connection);
     }
 
-    private void connectSocket(Target target, EventLoop eventLoop, NodeConnection connection) {
+    private void connectSocket(Target target, Bootstrap template, NodeConnection connection) {
         if (tls == null && !target.remote().getAddress().isLoopbackAddress()) {
             connection.close("TLS is required off loopback, but no CA file is set (--ca-file)");
             return;
         }
-        new Bootstrap()
-                .group(eventLoop)
-                .channelFactory(NioSocketChannel::new)
+        template.clone()
                 .disableResolver()
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .option(

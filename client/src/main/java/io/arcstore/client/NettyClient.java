@@ -17,22 +17,19 @@ import io.arcstore.routing.Operation;
 import io.arcstore.routing.Page;
 import io.arcstore.routing.Router;
 import io.arcstore.routing.Subring;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +46,8 @@ final class NettyClient implements ArcstoreClient {
     private final ClientOptions options;
     private final long readTimeoutNanos;
     private final Connector connector;
-    private final EventLoopGroup group;
+    private final IoThreads threads;
+    private final IoThreads bulkThreads;
     private final List<ClientLoop> loops;
     private final List<ClientLoop> bulkLoops;
     private final AtomicInteger bulkCallCount = new AtomicInteger();
@@ -62,25 +60,24 @@ final class NettyClient implements ArcstoreClient {
         void startCall(Router router, long timeoutNanos, Consumer<T> onSuccess, Consumer<ArcstoreException> onFailure);
     }
 
-    NettyClient(ClientOptions options) {
+    /** {@code threadFactory} is called after the options have been checked, so that a refusal leaves no threads. */
+    NettyClient(ClientOptions options, Supplier<IoThreads> threadFactory) {
         options.seeds().forEach(Addresses::parseAddress);
         this.options = options;
         this.readTimeoutNanos = options.readTimeout().toNanos();
         this.connector = new Connector(options);
-        this.group = new MultiThreadIoEventLoopGroup(
-                2 * options.ioThreadCount(),
-                new DefaultThreadFactory("arcstore-client", true),
-                NioIoHandler.newFactory());
-
-        this.loops = createLoops(RequestClass.SMALL);
-        this.bulkLoops = createLoops(RequestClass.LARGE);
+        this.threads = threadFactory.get();
+        this.bulkThreads = IoThreads.create(options.ioThreadCount());
+        this.loops = createLoops(threads, RequestClass.SMALL);
+        this.bulkLoops = createLoops(bulkThreads, RequestClass.LARGE);
         this.affinity = new LoopAffinity(
                 loops.size(), index -> loops.get(index).getSubmissions().getDelayNanos());
     }
 
-    private List<ClientLoop> createLoops(RequestClass requestClass) {
-        return Stream.generate(() -> new ClientLoop(group.next(), connector, options, requestClass))
-                .limit(options.ioThreadCount())
+    private List<ClientLoop> createLoops(IoThreads source, RequestClass requestClass) {
+        return StreamSupport.stream(source.group.spliterator(), false)
+                .map(eventLoop ->
+                        new ClientLoop((EventLoop) eventLoop, source.socketFactory, connector, options, requestClass))
                 .toList();
     }
 
@@ -174,11 +171,15 @@ final class NettyClient implements ArcstoreClient {
     @Override
     public void close() {
         if (!isClosed.getAndSet(true)) {
-            Stream.concat(loops.stream(), bulkLoops.stream()).forEach(loop -> loop.defer(loop::close));
-            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(terminated -> connector.close());
+            loops.forEach(ClientLoop::requestClose);
+            bulkLoops.forEach(ClientLoop::requestClose);
+            threads.requestShutdown();
+            bulkThreads.requestShutdown();
+            bulkThreads.group.terminationFuture().addListener(terminated -> connector.close());
         }
         if (!Futures.isIoThread()) {
-            group.terminationFuture().awaitUninterruptibly();
+            threads.awaitShutdown();
+            bulkThreads.awaitShutdown();
         }
     }
 
@@ -238,10 +239,6 @@ final class NettyClient implements ArcstoreClient {
         return byteCount > MAX_SMALL_WRITE_BYTES;
     }
 
-    private ClientLoop selectLoop(@Nullable String coordinate) {
-        return loops.get(affinity.selectLoop(coordinate));
-    }
-
     private ClientLoop selectBulkLoop() {
         return bulkLoops.get(Math.floorMod(bulkCallCount.getAndIncrement(), bulkLoops.size()));
     }
@@ -265,6 +262,17 @@ final class NettyClient implements ArcstoreClient {
             loop.getSubmissions().submitCall(call);
         }
         return call.future;
+    }
+
+    private ClientLoop selectLoop(@Nullable String coordinate) {
+        if (threads.isShared) {
+            for (ClientLoop loop : loops) {
+                if (loop.isCurrentThread()) {
+                    return loop;
+                }
+            }
+        }
+        return loops.get(affinity.selectLoop(coordinate));
     }
 
     /** A call that counts as in flight until the router ends it, also if its future is cancelled. */

@@ -62,7 +62,7 @@ final class GatewayRunCommand implements Callable<Integer> {
         }
         ServerTls tls = tlsDirectory == null ? null : ServerTls.loadForGateway(tlsDirectory);
         GatewayOptions options = GatewayOptions.of(new InetSocketAddress(host, port), threadCount, tls);
-        try (ReloadingClient client = new ReloadingClient(cluster, Math.ceilDiv(threadCount, 2))) {
+        try (ReloadingClient client = new ReloadingClient(cluster, Gateway.createEventLoops(threadCount))) {
             Gateway gateway = client.startGateway(options);
             Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "arcstore-gateway-shutdown"));
             LOG.info("The gateway listens on {}", gateway.getUrl());

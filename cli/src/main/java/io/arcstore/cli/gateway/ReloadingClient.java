@@ -3,9 +3,11 @@ package io.arcstore.cli.gateway;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.server.gateway.Gateway;
 import io.arcstore.server.gateway.GatewayOptions;
 import io.arcstore.server.security.CredentialReloader;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,20 +22,20 @@ final class ReloadingClient implements AutoCloseable {
     private static final long OLD_CLIENT_RETENTION_SECONDS = 300;
 
     private final ClusterOptions cluster;
-    private final int ioThreadCount;
+    private final EventLoopGroup eventLoops;
     private ArcstoreClient client;
     private String token;
 
-    ReloadingClient(ClusterOptions cluster, int ioThreadCount) throws IOException {
-        ClientOptions options = cluster.toClientOptions().withIoThreadCount(ioThreadCount);
+    ReloadingClient(ClusterOptions cluster, EventLoopGroup eventLoops) throws IOException {
+        ClientOptions options = cluster.toClientOptions();
         this.cluster = cluster;
-        this.ioThreadCount = ioThreadCount;
-        this.client = ArcstoreClient.open(options);
+        this.eventLoops = eventLoops;
+        this.client = Gateway.openClient(options, eventLoops);
         this.token = options.token();
     }
 
     synchronized Gateway startGateway(GatewayOptions options) throws IOException {
-        Gateway gateway = new Gateway(options, client, token);
+        Gateway gateway = new Gateway(options, eventLoops, client, token);
         if (cluster.isRereadable()) {
             CredentialReloader.startPolling(() -> reloadToken(gateway));
         }
@@ -47,12 +49,19 @@ final class ReloadingClient implements AutoCloseable {
 
     /** Switches to a changed token once a node has accepted it. */
     private synchronized void reloadToken(Gateway gateway) throws IOException {
-        ClientOptions options = cluster.toClientOptions().withIoThreadCount(ioThreadCount);
+        ClientOptions options = cluster.toClientOptions();
         if (options.token().equals(token)) {
             return;
         }
+        ArcstoreClient next = Gateway.openClient(options, eventLoops);
+        try {
+            next.fetchTopology();
+        } catch (ArcstoreException refusal) {
+            next.close();
+            throw refusal;
+        }
         ArcstoreClient previous = client;
-        client = ArcstoreClient.connect(options);
+        client = next;
         token = options.token();
         gateway.replaceClient(client, token);
         CompletableFuture.delayedExecutor(OLD_CLIENT_RETENTION_SECONDS, TimeUnit.SECONDS)

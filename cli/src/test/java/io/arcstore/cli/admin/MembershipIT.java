@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.arcstore.cli.TestCluster;
+import io.arcstore.cli.data.GatewayClient;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.Location;
@@ -93,6 +94,21 @@ class MembershipIT {
                 assertThat(topology.getPlacements())
                         .allMatch(row -> Collections.disjoint(row.getInvolvedNodes(), originalIds));
             }
+        }
+    }
+
+    @Test
+    void idleGatewayFollowsTheReplacementOfEveryNode() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, NODE_COUNT);
+                GatewayClient gateway = new GatewayClient(cluster.getFile())) {
+            gateway.fetchJson("PUT", "/v1/documents/users/1", "7");
+            for (int number = 1; number <= NODE_COUNT; number++) {
+                cluster.run("cluster", "add").requireSuccess();
+                cluster.run("node", "replace", "n" + number, "n" + (NODE_COUNT + number))
+                        .requireSuccess();
+            }
+            assertThat(gateway.fetchJson("GET", "/v1/documents/users/1", "").asInt())
+                    .isEqualTo(7);
         }
     }
 

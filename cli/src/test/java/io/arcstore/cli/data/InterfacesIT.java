@@ -271,7 +271,7 @@ class InterfacesIT {
 
         ClusterFile file = cluster.getFile();
         GatewayOptions options = GatewayOptions.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null);
-        try (Gateway otherGateway = new Gateway(options, client, file.token());
+        try (Gateway otherGateway = new Gateway(options, Gateway.createEventLoops(1), client, file.token());
                 GatewayClient other = new GatewayClient(otherGateway.getUrl(), file.token())) {
             assertThat(other.fetchText("PUT", path, "1", "Idempotency-Key", "first"))
                     .isEqualTo(reply);

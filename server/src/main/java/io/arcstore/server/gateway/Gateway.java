@@ -1,6 +1,8 @@
 package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.client.IoThreads;
 import io.arcstore.server.http.HttpService;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.ServerTls;
@@ -13,6 +15,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -35,10 +38,10 @@ public final class Gateway implements AutoCloseable {
     private final HttpService<ArcstoreClient> service;
     private final Channel listener;
 
-    /** Binds without contacting the cluster. The caller closes {@code client} after this gateway. */
-    public Gateway(GatewayOptions options, ArcstoreClient client, String token) throws IOException {
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                options.threadCount(), new DefaultThreadFactory("arcstore-gateway", true), EpollIoHandler.newFactory());
+    /** Binds without contacting the cluster, and takes over {@code eventLoops}. The caller closes {@code client} after this gateway. */
+    public Gateway(GatewayOptions options, EventLoopGroup eventLoops, ArcstoreClient client, String token)
+            throws IOException {
+        this.eventLoops = eventLoops;
         workers = Executors.newFixedThreadPool(
                 options.threadCount(), new DefaultThreadFactory("arcstore-gateway-worker", true));
         tls = options.tls();
@@ -59,6 +62,17 @@ public final class Gateway implements AutoCloseable {
                             + binding.cause().getMessage(),
                     binding.cause());
         }
+    }
+
+    public static EventLoopGroup createEventLoops(int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("arcstore-gateway", true), EpollIoHandler.newFactory());
+    }
+
+    /** Opens a client on the {@code eventLoops} of a gateway, so that a request stays on one thread. */
+    public static ArcstoreClient openClient(ClientOptions options, EventLoopGroup eventLoops) {
+        int bulkThreadCount = Math.ceilDiv(((MultiThreadIoEventLoopGroup) eventLoops).executorCount(), 2);
+        return IoThreads.openClient(options.withIoThreadCount(bulkThreadCount), eventLoops, EpollSocketChannel::new);
     }
 
     /** Returns the base URL, with the port that was bound. */

@@ -4,6 +4,7 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.json.JsonWriter;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -32,6 +33,7 @@ public record Reply(
     public static final String JSON_TYPE = "application/json";
 
     private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
+    private static final int MAX_DIRECT_BYTES = 64 << 10;
 
     public static Reply ofBytes(String contentType, byte[] bytes) {
         return new Reply(
@@ -44,9 +46,16 @@ public record Reply(
 
     public static Reply ofJson(long estimatedBytes, Consumer<JsonWriter> fields) {
         return new Reply(HttpResponseStatus.OK, JSON_TYPE, Map.of(), estimatedBytes, () -> {
-            ByteBuf output = Unpooled.buffer(Math.toIntExact(estimatedBytes));
-            JsonWriter.writeObject(new ByteBufOutputStream(output), fields);
-            return output;
+            // The socket takes a direct buffer without a copy, but only the heap has a budget for large replies.
+            ByteBuf output = estimatedBytes <= MAX_DIRECT_BYTES
+                    ? ByteBufAllocator.DEFAULT.directBuffer((int) estimatedBytes)
+                    : Unpooled.buffer(Math.toIntExact(estimatedBytes));
+            try {
+                JsonWriter.writeObject(new ByteBufOutputStream(output), fields);
+                return output.retain();
+            } finally {
+                output.release();
+            }
         });
     }
 

@@ -69,7 +69,11 @@ final class GatewayFixture implements AutoCloseable {
         ArcstoreClient client = (ArcstoreClient)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ArcstoreClient.class}, handler);
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        gateway = new Gateway(new GatewayOptions(address, 1, stallTimeout, maxBufferedBytes, null), client, TOKEN);
+        gateway = new Gateway(
+                new GatewayOptions(address, 1, stallTimeout, maxBufferedBytes, null),
+                Gateway.createEventLoops(1),
+                client,
+                TOKEN);
     }
 
     /** Sends a request with the token. {@code headers} alternates names and values, and can replace the token. */

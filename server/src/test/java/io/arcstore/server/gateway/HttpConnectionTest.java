@@ -174,7 +174,8 @@ class HttpConnectionTest {
         InetSocketAddress address = new InetSocketAddress(
                 InetAddress.getLoopbackAddress(),
                 URI.create(fixture.gateway.getUrl()).getPort());
-        assertThatThrownBy(() -> new Gateway(GatewayOptions.of(address, 1, null), null, "token"))
+        assertThatThrownBy(() ->
+                        new Gateway(GatewayOptions.of(address, 1, null), Gateway.createEventLoops(1), null, "token"))
                 .hasMessageContainingAll("cannot listen on", ":" + address.getPort());
     }
 

@@ -104,6 +104,7 @@ class DashboardIT {
     private void openDashboard(String zonePrefix, String document) throws IOException {
         gateway = new Gateway(
                 GatewayOptions.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null),
+                Gateway.createEventLoops(1),
                 SyntheticCluster.createClient(zonePrefix, document),
                 TOKEN);
         browser.get(gateway.getUrl());
