@@ -13,6 +13,7 @@ import io.arcstore.protocol.Response;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,7 @@ class ClusterJoinerTest {
             nodes.add(new TestNode(members.getLast(), directory.resolve(nodeId), List.of()));
         }
         Request initialization =
-                new Request.Initialize(InitialPlacement.create("test", ClusterSettings.DEFAULT, members));
+                new Request.Initialize(InitialPlacement.create(UUID.randomUUID().toString(), ClusterSettings.DEFAULT, members));
         nodes.forEach(node -> node.sendRequest(initialization).requireType(Response.Done.class));
         ArcstoreClient client = nodes.getFirst().getClient();
         client.put("users/1", new byte[] {'1'});

@@ -49,6 +49,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -321,7 +322,7 @@ class NodeNetworkTest {
         ClusterSettings settings = new ClusterSettings(1, RootDepths.DEFAULT, 1 << 20, 1 << 30, 600_000);
         client.callNode(
                         address,
-                        new Request.Initialize(InitialPlacement.create("test", settings, List.of(member))),
+                        new Request.Initialize(InitialPlacement.create(UUID.randomUUID().toString(), settings, List.of(member))),
                         TIMEOUT)
                 .requireType(Response.Done.class);
     }
