@@ -41,8 +41,8 @@ class ClusterJoinerTest {
             members.add(new Member(nodeId, TestNode.findFreeAddress(), "z1", nodeId, 1, false));
             nodes.add(new TestNode(members.getLast(), directory.resolve(nodeId), List.of()));
         }
-        Request initialization =
-                new Request.Initialize(InitialPlacement.create(UUID.randomUUID().toString(), ClusterSettings.DEFAULT, members));
+        Request initialization = new Request.Initialize(
+                InitialPlacement.create(UUID.randomUUID().toString(), ClusterSettings.DEFAULT, members));
         nodes.forEach(node -> node.sendRequest(initialization).requireType(Response.Done.class));
         ArcstoreClient client = nodes.getFirst().getClient();
         client.put("users/1", new byte[] {'1'});

@@ -322,7 +322,8 @@ class NodeNetworkTest {
         ClusterSettings settings = new ClusterSettings(1, RootDepths.DEFAULT, 1 << 20, 1 << 30, 600_000);
         client.callNode(
                         address,
-                        new Request.Initialize(InitialPlacement.create(UUID.randomUUID().toString(), settings, List.of(member))),
+                        new Request.Initialize(
+                                InitialPlacement.create(UUID.randomUUID().toString(), settings, List.of(member))),
                         TIMEOUT)
                 .requireType(Response.Done.class);
     }

@@ -53,11 +53,26 @@ public final class PageFile implements AutoCloseable {
         return page;
     }
 
-    /** Overwrites the start of a page with {@code content}, in place, so that open descriptors see it. */
-    public void writePage(long pageIndex, ByteBuffer content) throws IOException {
-        long offset = pageIndex * PAGE_BYTES;
+    /** Returns whether the pages from the byte {@code offset} on are readable and hold {@code content}. */
+    public boolean hasContent(long offset, ByteBuffer content) {
+        for (int index = 0; index < content.remaining(); ) {
+            byte[] page = readPage((offset + index) / PAGE_BYTES);
+            int start = (int) ((offset + index) % PAGE_BYTES);
+            int length = Math.min(PAGE_BYTES - start, content.remaining() - index);
+            if (page == null
+                    || !content.slice(content.position() + index, length)
+                            .equals(ByteBuffer.wrap(page, start, length))) {
+                return false;
+            }
+            index += length;
+        }
+        return true;
+    }
+
+    /** Overwrites up to a page at the byte {@code offset}, in place, so that open descriptors see it. */
+    public void writeAt(long offset, ByteBuffer content) throws IOException {
         int length = content.remaining();
-        try (FileChannel output = openChannel(WRITE, isDirect && length == PAGE_BYTES)) {
+        try (FileChannel output = openChannel(WRITE, isDirect && length == PAGE_BYTES && offset % PAGE_BYTES == 0)) {
             try {
                 writeFully(output, offset, content);
             } catch (IOException exception) {

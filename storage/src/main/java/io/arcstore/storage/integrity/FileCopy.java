@@ -16,6 +16,7 @@ import java.nio.file.Path;
 /**
  * A second copy of the end of an immutable or append-only file, or of all of it. It consists of records of a fixed size,
  * each with one page and a checksum, so it repairs the original even if both are damaged, in different pages.
+ * If the original grew while it was copied, a short page is followed by pages at unaligned offsets.
  */
 public record FileCopy(Path original, Path copy) {
     /** The checksum, the length of the page and its offset. */
@@ -58,12 +59,8 @@ public record FileCopy(Path original, Path copy) {
             return countIntactPages((_, _) -> true) > 0;
         }
         try (PageFile file = new PageFile(original)) {
-            PagePredicate isDifferent = (offset, page) -> {
-                byte[] actual = file.readPage(offset / PAGE_BYTES);
-                return actual == null
-                        || Files.size(original) < offset + page.remaining()
-                        || !page.equals(ByteBuffer.wrap(actual, 0, page.remaining()));
-            };
+            PagePredicate isDifferent = (offset, page) ->
+                    Files.size(original) < offset + page.remaining() || !file.hasContent(offset, page);
             return countIntactPages(isDifferent) > 0;
         }
     }
@@ -72,7 +69,7 @@ public record FileCopy(Path original, Path copy) {
     void restoreOriginal() throws IOException {
         try (PageFile file = new PageFile(original)) {
             var _ = countIntactPages((offset, page) -> {
-                file.writePage(offset / PAGE_BYTES, page);
+                file.writeAt(offset, page);
                 return true;
             });
             file.syncFile();

@@ -85,7 +85,7 @@ public record ParityStripe(long tableNumber, long tableBytes, int stripeIndex) {
                 if (hasChecksum(page, checksumPage, index)) {
                     long pageIndex = getTablePageIndex(index);
                     int length = (int) Math.min(PAGE_BYTES, tableBytes - pageIndex * PAGE_BYTES);
-                    table.writePage(pageIndex, ByteBuffer.wrap(page, 0, length));
+                    table.writeAt(pageIndex * PAGE_BYTES, ByteBuffer.wrap(page, 0, length));
                     restoredCount++;
                 }
             }
