@@ -68,12 +68,26 @@ final class WriteValidator {
                     ErrorCode.TOO_LARGE,
                     "the write has " + byteCount + " bytes of documents; the limit is " + Limits.MAX_BATCH_BYTES);
         }
-        for (Mutation mutation : mutations) {
-            validateMutation(mutation, write.root(), rootDepths);
+        for (int index = 0; index < mutations.size(); index++) {
+            validateMutation(mutations.get(index), isOverwrittenByNext(mutations, index), write.root(), rootDepths);
         }
     }
 
-    private static void validateMutation(Mutation mutation, Position root, RootDepths rootDepths) {
+    /** A gateway tests that a document exists by a patch whose result the next mutation discards. */
+    private static boolean isOverwrittenByNext(List<Mutation> mutations, int index) {
+        if (index + 1 == mutations.size()) {
+            return false;
+        }
+        Mutation next = mutations.get(index + 1);
+        return switch (next.kind()) {
+            case PUT, DELETE, DELETE_SUBTREE ->
+                next.position().equals(mutations.get(index).position());
+            case PATCH, CHECK -> false;
+        };
+    }
+
+    private static void validateMutation(
+            Mutation mutation, boolean isOverwritten, Position root, RootDepths rootDepths) {
         Position position = mutation.position();
         Coordinate coordinate = PositionCodec.decode(position);
         if (!PositionCodec.encode(coordinate, rootDepths).equals(position)) {
@@ -104,7 +118,7 @@ final class WriteValidator {
                     ErrorCode.INVALID_REQUEST,
                     "the check of '" + coordinate + "' has no condition, so it would guard nothing");
         }
-        if (mutation.kind() == Mutation.Kind.PATCH && !JsonDocuments.isObject(mutation.json())) {
+        if (mutation.kind() == Mutation.Kind.PATCH && !isOverwritten && !JsonDocuments.isObject(mutation.json())) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_DOCUMENT,
                     "the patch of '" + coordinate
