@@ -16,7 +16,7 @@ A hold only stops a leader's commit index. Replication and syncs go on, so a rel
 on the validation alone, so a hold can expire, be lost in a failover, or be missing on a follower that answers a hedged request.
 
 - Making late readers wait for the next hold lets two readers block each other on two pieces. They join the current hold
-  instead, and each one's duration counts from its start, which bounds the delay of a write.
+  instead, and each one's duration counts from its start, which bounds the delay of a write. [Ranks](split-root-pages.md#many-clients) later made waiting safe.
 - We guessed that 8 ms would cover a first attempt. On a machine loaded to twice its cores, 90% of reads conflicted once, so the
   first hold now adapts to the observed duration.
 

@@ -89,9 +89,26 @@ allocated at the start. Before them it was 86 ms, so the gain in latency is with
 
 ## Full runs with seals
 
-Nodes of commit 5229320, on 22 cores; [docs/giant-roots.md](../docs/giant-roots.md#measuring) has the totals, and
-[cross-arc-protocols.md](cross-arc-protocols.md#emptied-pieces) the design of seals. A read of the last 10 orders involved 9 nodes before the deletes and 11
+Nodes of commit 5229320, on 22 cores; [cross-arc-protocols.md](cross-arc-protocols.md#emptied-pieces) has the design of seals. A read of the last 10 orders involved 9 nodes before the deletes and 11
 after with stripes, and 5 and 3 with ranges. The first 1,000 reads after the deletes had a p99 of 5.6 and 4.7 ms, against 1.9 and 1.7 ms five seconds later.
+
+These figures are from one run each, with 10,500 orders and 5,000 pages a second. The 24 nodes and the load generator shared 22 cores
+of a 32-core AMD EPYC virtual machine, whose other cores and disk served another cluster.
+
+| | Increasing ids | Random ids |
+|---|---|---|
+| Failed requests; wrong answers | 0; 0 | 0; 0 |
+| Partitions; nodes that hold them | 30; 24 | 32; 24 |
+| Largest share of the seller's writes on one node, after the growth | 25% | 13% |
+| Writes of the busiest node over the mean, after the growth | 1.36 | 1.07 |
+| Other roots split; nodes per shopper page | 0; 2.00 | 0; 2.00 |
+| Shopper's page, p50 and p99 | 0.7, 5.4 ms | 1.0, 10 ms |
+| Of 48 windows of 10 s, those with its p99 above 15 ms; the worst | 2; 33 ms | 4; 23 ms |
+| Seller's page, p50 and p99 | 3.1, 25 ms | 3.1, 24 ms |
+| Windows with its p99 above 15 ms; the worst | 9; 516 ms | 15; 204 ms |
+| Seller's orders, p50 and p99 | 2.5, 17 ms | 2.9, 34 ms |
+| Last 10 orders, p50 before and 5 s after deleting a million newer ones | 1.4, 1.1 ms | 0.86, 0.82 ms |
+| Document stores before and after deleting all orders | 6,931, 617 MiB | 7,425, 661 MiB |
 
 The p99 of each window, in ms. A window has only about 300 pages of the seller, so one stall of 0.1 s decides its p99.
 

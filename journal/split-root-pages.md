@@ -53,7 +53,10 @@ We expected independent clients to cost the writes little. At 10,500 orders and 
 | 8 ms | 4.6 / 6.6 | 5.6 / 12.1 |
 | A node coordinates, one round at a time | 10.7 / 14.8 | 4.3 / 8.3 |
 
-An interval below the length of a pause makes every reader wait. The simulated clocks agreed exactly.
+An interval below the length of a pause makes every reader wait. With random ids the chosen row was 4.0 / 6.1 and 3.7 / 8.2.
+
+The simulated clocks agreed exactly in those runs. With offsets of up to 2 ms, the page took 4.9 / 8.9 and the order 5.7 / 11.5. With up to 1 s they took 4.7 / 40 and 10.5 / 60, which is worse than without ranks.
+Ignoring a rank that is far from the node's clock is untried; nodes could disagree about it, which brings the cycle back.
 
 ## A slow leader of a written partition
 
@@ -71,7 +74,31 @@ They are cumulative, with 30 ms of delay on one stripe's leader:
 The early hedge was our wrong guess. We meant it for frozen leaders, but a follower's scan of a partition with 175 writes a second rarely validated, and with freezes the page's p99 was 64 ms with it and without it.
 With 5% loss on the leader, the last row took the orders' median from 45 to 3.3 ms; the page stayed at 27 / 440.
 
+Once leaderships left slow nodes, the same faults on a stripe's leader gave these figures over a phase of 30 s. Other writes had a p99 of 4.8 to 5.4.
+
+| Fault | Page | Order |
+|---|---|---|
+| Freezes | 4.5 / 6.6 | 3.1 / 6.4 |
+| Starved CPU | 4.6 / 37 | 3.1 / 6.6 |
+| 30 ms of delay | 4.6 / 84 | 3.1 / 6.6 |
+| 5% loss | 4.7 / 248 | 3.1 / 125 |
+
+**The target of 30 ms is missed in the last three**, because the transfer takes more than 1% of the phase. Followers could serve an entry that both hold, but the leader's own reads assume that only it commits.
+
 Not built: reading the slow partition last and linearizably needs only one slow round trip, but pauses all healthy partitions for that long.
+
+## On one machine
+
+Three nodes and the load generator shared three cores of a machine with a load average of 55 to 215; 1,500 pages a second, 17 of them of the seller, four stripes, 20 s after a warm-up of about a minute. Builds alternated. Medians in ms:
+
+| Build | Shopper | Seller | Ratio |
+|---|---|---|---|
+| 0.2.0 | 1.06, 0.80, 1.40, 1.05 | 2.53, 1.87, 3.57, 2.77 | 2.3 to 2.6 |
+| The client coordinates | 0.86, 1.07, 1.73 | 2.85, 4.08, 6.30 | 3.3 to 3.8 |
+
+**Here the client is the slower coordinator.** A round trip costs almost nothing, and with three nodes the coordinator has a replica of every partition, while the client sends 18 requests. The p99 followed the machine's load and says nothing.
+Timestamps in the client showed 245 µs of preparation, 900 for the scans, 660 for the validations and 80 for the merge. A page that runs 17 times a second is never fully compiled.
+Reusing the list of partitions and sorting without streams took the preparation to 132 µs; the last two runs include that.
 
 ## The split itself
 
