@@ -25,6 +25,12 @@ final class WritePacer {
     /** Of the writes that one node leads. It also applies those of other leaders. */
     private static final long BYTES_PER_SECOND = 8 << 20;
 
+    /** A larger write counts twice, because its copies stop the event loops of all owners for several milliseconds at once. */
+    private static final long MAX_SINGLY_CHARGED_BYTES = 1 << 20;
+
+    /** Two seconds, so that a client that sends one write after another is slowed and never refused. */
+    private static final long MAX_CHARGED_BYTES = 2 * BYTES_PER_SECOND;
+
     /** A patched document passes through neither the network nor the log. */
     private static final int READ_BYTES_PER_CHARGED_BYTE = 8;
 
@@ -75,7 +81,8 @@ final class WritePacer {
 
     /** Runs {@code task} in its turn, or {@code onTimeout} if that comes too long after {@code arrivalNanos}. */
     void submitLargeWrite(long byteCount, long arrivalNanos, Runnable task, Runnable onTimeout) {
-        pacer.submitTask(byteCount, () -> isExpired(arrivalNanos), task, onTimeout);
+        long chargedBytes = byteCount > MAX_SINGLY_CHARGED_BYTES ? 2 * byteCount : byteCount;
+        pacer.submitTask(Math.min(chargedBytes, MAX_CHARGED_BYTES), () -> isExpired(arrivalNanos), task, onTimeout);
     }
 
     /**
