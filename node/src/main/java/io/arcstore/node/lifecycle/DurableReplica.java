@@ -13,7 +13,9 @@ import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.Voter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The identity, the hard state and the entries of one replica. All of its records reach the shared log through here. */
@@ -30,8 +32,8 @@ public final class DurableReplica {
 
     ReplicaState state;
 
-    /** The log addresses of the readable slices that recovery could not use, until they are saved. */
-    List<Long> disconnectedAddresses = List.of();
+    /** The readable slices that no state machine can apply, until they are saved. */
+    List<Supplier<LogSlice>> disconnectedSlices = List.of();
 
     /** The incarnation of the previous process, if this one has recovered all that it logged. */
     long predecessorId = ReplicaHistory.NO_INCARNATION;
@@ -82,15 +84,15 @@ public final class DurableReplica {
     }
 
     public int countDisconnectedSlices() {
-        return hasLostEntries() ? disconnectedAddresses.size() : 0;
+        return hasLostEntries() ? disconnectedSlices.size() : 0;
     }
 
     public LogSlice readDisconnectedSlice(int sliceIndex) {
-        return sharedLog.readSlice(disconnectedAddresses.get(sliceIndex));
+        return disconnectedSlices.get(sliceIndex).get();
     }
 
     public void releaseDisconnectedSlices() {
-        disconnectedAddresses = List.of();
+        disconnectedSlices = List.of();
     }
 
     public boolean hasLostEntries() {
@@ -114,6 +116,17 @@ public final class DurableReplica {
 
     public @Nullable SplitOrigin findOrigin() {
         return descriptor.origin();
+    }
+
+    /** Returns the entries of the log, one in each slice, followed by the disconnected slices. */
+    List<Supplier<LogSlice>> listReadableSlices() {
+        List<Supplier<LogSlice>> slices = new ArrayList<>();
+        for (long index = log.getBaseIndex(); index < log.getLastIndex(); index++) {
+            long previousIndex = index;
+            slices.add(() -> log.getSlice(previousIndex, 1));
+        }
+        slices.addAll(disconnectedSlices);
+        return slices;
     }
 
     ReplicaSummary createSummary() {

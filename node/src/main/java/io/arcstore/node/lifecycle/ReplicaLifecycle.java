@@ -12,6 +12,7 @@ import io.arcstore.node.wal.WalRecord.ReplicaDestroyed;
 import io.arcstore.node.wal.WalRecord.ReplicasListed;
 import io.arcstore.node.wal.WalRecord.SplitOrigin;
 import io.arcstore.raft.LogPosition;
+import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +96,9 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
             } else {
                 replica.predecessorId = recovered.incarnationId();
             }
-            replica.disconnectedAddresses = recovered.disconnectedAddresses();
+            replica.disconnectedSlices = recovered.disconnectedAddresses().stream()
+                    .<Supplier<LogSlice>>map(address -> () -> log.readSlice(address))
+                    .toList();
             replicas.put(arcId, replica);
             lastGeneration =
                     Math.max(lastGeneration, recovered.descriptor().id().generation());
@@ -155,14 +159,13 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
     public void runMaintenance(long nowNanos, Predicate<DurableReplica> isUnplaced) {
         for (DurableReplica replica : List.copyOf(replicas.values())) {
             if (replica.state == ReplicaState.AWAITING_SPLIT && !isSplitPending(replica)) {
-                long arcId = replica.getId().arcId();
-                createReplica(
-                                        arcId,
-                                        null,
-                                        host.createIncarnationId(),
-                                        replica.getLog().createEmptySuccessor())
-                                .state =
-                        ReplicaState.EMPTY;
+                DurableReplica successor = createReplica(
+                        replica.getId().arcId(),
+                        null,
+                        host.createIncarnationId(),
+                        replica.getLog().createEmptySuccessor());
+                successor.state = ReplicaState.EMPTY;
+                successor.disconnectedSlices = replica.listReadableSlices();
             } else if (replica.state == ReplicaState.EMPTY && isUnplaced.test(replica)) {
                 replica.state = ReplicaState.DESTROYING;
             }

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves the readable entries that follow a gap in a damaged log. No replica can apply them, and the next checkpoint deletes them.
- * Their files are pending: an accepted log loss keeps them, and a recovery from the other owners deletes them.
+ * Saves the readable entries that follow a gap in a damaged log, or a split that a damaged parent has skipped. No replica can
+ * apply them, and the next checkpoint deletes them. Their files are pending: an accepted log loss keeps them, and a recovery from the other owners deletes them.
  */
 final class DisconnectedWrites {
     private static final Logger LOGGER = LoggerFactory.getLogger(DisconnectedWrites.class);
@@ -25,6 +25,7 @@ final class DisconnectedWrites {
     private final SavedFiles files;
     private final Scheduler scheduler;
     private boolean mayHavePendingFiles = true;
+    private boolean hasLastSaveFailed;
 
     DisconnectedWrites(ReplicaRegistry replicas, SavedFiles files, Scheduler scheduler) {
         this.replicas = replicas;
@@ -34,6 +35,8 @@ final class DisconnectedWrites {
 
     /** Returns false after an I/O error. The log then keeps the entries, since they prevent checkpoints. */
     boolean saveWrites(boolean isPermanent) {
+        mayHavePendingFiles = true;
+        hasLastSaveFailed = false;
         try {
             for (DurableReplica replica : replicas.listDurableReplicas()) {
                 if (replica.getId().arcId() != Arc.CONTROLLER_ID) {
@@ -47,11 +50,17 @@ final class DisconnectedWrites {
             return true;
         } catch (IOException failure) {
             LOGGER.error("Cannot save the readable writes after the lost log records.", failure);
+            hasLastSaveFailed = true;
             return false;
         }
     }
 
     void runMaintenance() {
+        // A repetition after each failure would fill the disk with partial files.
+        if (!hasLastSaveFailed
+                && replicas.listDurableReplicas().stream().anyMatch(replica -> replica.countDisconnectedSlices() > 0)) {
+            saveWrites(/* isPermanent= */ false);
+        }
         if (mayHavePendingFiles && replicas.listDurableReplicas().stream().noneMatch(DurableReplica::hasLostEntries)) {
             mayHavePendingFiles = false;
             try {

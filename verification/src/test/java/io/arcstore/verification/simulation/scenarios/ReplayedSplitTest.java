@@ -1,0 +1,82 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.Interval;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
+import io.arcstore.verification.history.Mutation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A damaged replica restarts from a store that precedes its splits, while its log has acknowledged entries of the child arcs. */
+class ReplayedSplitTest extends Scenario {
+    private static final int SPLIT_COUNT = 8;
+    private static final int BILL_COUNT = 3;
+
+    @BeforeEach
+    void splitWithoutFlushing() {
+        client.put(ROOT, OLD_VALUE).awaitValue();
+        for (int index = 0; index < BILL_COUNT; index++) {
+            client.put(getBill(index), OLD_VALUE).awaitValue();
+        }
+        cluster.runFor(2 * SECOND);
+        getDisk("n3").getStore().flush(() -> {});
+        checker.awaitIdle();
+        for (int index = SPLIT_COUNT - 1; index >= 0; index--) {
+            // The leader resolves only smaller batches, so the replay reads from the disk before each split.
+            client.write(IntStream.range(0, BILL_COUNT)
+                            .mapToObj(billIndex -> Mutation.patch(getBill(billIndex), "{\"patched\":true}"))
+                            .toList())
+                    .awaitValue();
+            splitBefore(ORDERS + "/" + index);
+        }
+        client.put(ORDERS + "/0", NEW_VALUE).awaitValue();
+        cluster.runFor(100 * MILLISECOND);
+        holdMessages(
+                envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk && chunk.arcId() != ARC_ID);
+    }
+
+    @Test
+    void parentThatCanApplyItsSplitsKeepsTheChildArcs() {
+        restartWithDamage(ROOT);
+        enableUntilHealed(isSlow -> getDisk("n3").setAddedLatency(isSlow ? 200 * MILLISECOND : 0));
+
+        awaitRebuild();
+
+        assertThat(inspector.listReplicas("n3"))
+                .hasSize(SPLIT_COUNT + 1)
+                .allMatch(replica -> replica.findMachine() != null);
+    }
+
+    @Test
+    void parentThatMustSkipItsSplitsSavesTheWritesOfTheChildArcs() {
+        restartWithDamage(getBill(1));
+        awaitRebuild();
+
+        operator.callNode("n3", new Request.DeclareNodesLost(List.of(), true));
+        cluster.runFor(SECOND);
+
+        assertThat(listSavedValues("n3")).containsExactly(NEW_VALUE);
+    }
+
+    private void restartWithDamage(String coordinate) {
+        getDisk("n3").dropAllUnsyncedWritesOnCrash();
+        restartNodes(List.of("n3"));
+        getDisk("n3").getStore().injectDamage(0, Interval.ofDocument(inspector.getPosition(coordinate)));
+        getDisk("n3").getStore().verifyFiles(Long.MAX_VALUE, _ -> {});
+    }
+
+    private void awaitRebuild() {
+        cluster.waitUntil("n3 has rebuilt the parent", () -> getCounter("n3", "snapshots_installed") > 0);
+        cluster.runFor(SECOND);
+    }
+
+    private static String getBill(int index) {
+        return BILLING + "/" + index;
+    }
+}
