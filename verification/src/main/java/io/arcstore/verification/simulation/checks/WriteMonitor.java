@@ -32,7 +32,7 @@ final class WriteMonitor {
     /** The writes of which a retry has arrived on a current epoch. */
     private final Set<RequestId> retriedIds = new HashSet<>();
 
-    /** The results of {@link #getResultKey} for the writes of which any attempt has arrived on a current epoch. */
+    /** The results of {@link #getResultKey} for the writes of which an attempt that can take effect has arrived on a current epoch. */
     private final Set<Record> admissibleKeys = new HashSet<>();
 
     private final Set<RequestId> evictedIds = new HashSet<>();
@@ -81,7 +81,9 @@ final class WriteMonitor {
         if (placement != null && write.arcEpoch() < placement.arc().getEpoch()) {
             return evictionCounter.andThen(response -> checkStaleWrite(write, placement.arc(), response));
         }
-        admissibleKeys.add(getResultKey(write.id()));
+        if (write.canTakeEffect()) {
+            admissibleKeys.add(getResultKey(write.id()));
+        }
         if (write.isRetry()) {
             retriedIds.add(write.id());
         }
@@ -104,9 +106,11 @@ final class WriteMonitor {
 
     private void checkStaleWrite(Request.Write write, Arc arc, Response response) {
         cluster.getEnvironment().coverage().increment("stale_epoch_writes_checked");
-        // A first attempt that its retry has overtaken gets the recorded result of that retry.
-        boolean mayBeRecorded =
-                write.isRetry() ? admissibleKeys.contains(getResultKey(write.id())) : retriedIds.contains(write.id());
+        // A first attempt that its retry has overtaken gets the recorded result of that retry. The successor of an
+        // attempt that cannot take effect is not marked as a retry.
+        boolean mayBeRecorded = (write.isRetry() || !write.canTakeEffect())
+                ? admissibleKeys.contains(getResultKey(write.id()))
+                : retriedIds.contains(write.id());
         if (response instanceof Response.WriteResult && !mayBeRecorded) {
             throw new AssertionError(
                     "P6: arc " + arc.id() + " was on epoch " + arc.getEpoch() + " and accepted " + write);
