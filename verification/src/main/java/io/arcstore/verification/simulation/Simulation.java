@@ -86,7 +86,7 @@ public final class Simulation {
                 simulation.demandProgress();
                 simulation.checkResult();
             }
-        } catch (AssertionError | RuntimeException | StackOverflowError thrown) {
+        } catch (Error | RuntimeException thrown) {
             failure = thrown;
         }
         environment.coverage().add("events", environment.events().getEventCount());

@@ -72,6 +72,8 @@ public final class SimulatorCommand implements Callable<Integer> {
                 });
             }
         }
+        // An OutOfMemoryError can end a thread outside of a seed. Seeds without a result count as failed.
+        failedCount = seedCount - passedCount;
         if (printsCoverage) {
             coverage.getCounts().forEach((name, count) -> System.out.println(name + " " + count));
         }

@@ -20,6 +20,8 @@ import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -47,7 +49,16 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     private final SimulatedDisk disk;
     private final StoreContent initialContent;
-    private final List<Version> versions = new ArrayList<>();
+
+    /** The content after the versions that have been removed. */
+    private final StoreContent compactedContent;
+
+    /** By index, from the oldest that a crash or a pending read can select. */
+    private final NavigableMap<Integer, Version> versions = new TreeMap<>();
+
+    /** The oldest version that each pending read may see, in ascending order. */
+    private final List<Integer> pendingReadIndexes = new ArrayList<>();
+
     private final Map<Long, TrackedArc> trackedArcs = new TreeMap<>();
     private final List<Integer> importIndexes = new ArrayList<>();
     private final List<Integer> salvageIndexes = new ArrayList<>();
@@ -61,7 +72,8 @@ public final class SimulatedDocumentStore implements DocumentStore {
         this.disk = disk;
         this.initialContent = initialContent;
         this.latentDamage = new ArrayList<>(initialContent.latentDamage);
-        versions.add(new Version(List.of(), initialContent.documents));
+        this.compactedContent = initialContent.copy();
+        versions.put(0, new Version(List.of(), initialContent.documents));
         initialContent.trackedArcs.forEach(
                 (arcId, track) -> trackedArcs.put(arcId, new TrackedArc(track, Usage.ZERO, true)));
     }
@@ -87,8 +99,8 @@ public final class SimulatedDocumentStore implements DocumentStore {
                 excludeFromLatentDamage(put);
             }
         }
-        versions.add(new Version(List.copyOf(batch), documents));
-        int index = versions.size() - 1;
+        int index = versions.lastKey() + 1;
+        versions.put(index, new Version(List.copyOf(batch), documents));
         disk.completeStoreWrite(documentBytes, () -> {
             visibleIndex = Math.max(visibleIndex, index);
             onWritten.run();
@@ -122,7 +134,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
                         throw new IllegalStateException("the imported position " + position + " holds a document");
                     }
                 }
-                importIndexes.add(versions.size());
+                importIndexes.add(versions.lastKey() + 1);
                 write(List.copyOf(puts), () -> {});
             }
 
@@ -135,9 +147,10 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     @Override
     public void flush(Runnable onDurable) {
-        int index = versions.size() - 1;
+        int index = versions.lastKey();
         disk.completeStoreSync(() -> {
             durableIndex = Math.max(durableIndex, index);
+            removeOldVersions();
             onDurable.run();
         });
     }
@@ -145,13 +158,15 @@ public final class SimulatedDocumentStore implements DocumentStore {
     @Override
     public <T> void readVersioned(VersionedRead<T> task, Consumer<T> callback) {
         int oldestIndex = visibleIndex;
+        pendingReadIndexes.add(oldestIndex);
         runRead(
                 () -> {
-                    int index = disk.random.drawBoundaryBiased(oldestIndex, versions.size() - 1);
+                    pendingReadIndexes.remove(Integer.valueOf(oldestIndex));
+                    int index = disk.random.drawBoundaryBiased(oldestIndex, versions.lastKey());
                     long internalCount = Stream.concat(importIndexes.stream(), salvageIndexes.stream())
                             .filter(internalIndex -> internalIndex <= index)
                             .count();
-                    return task.run(addLatentDamage(versions.get(index).documents()), index - internalCount);
+                    return task.run(addLatentDamage(getVersion(index).documents()), index - internalCount);
                 },
                 callback);
     }
@@ -192,7 +207,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     @Override
     public boolean hasDamage() {
-        return versions.get(visibleIndex).documents().hasDamage();
+        return getVersion(visibleIndex).documents().hasDamage();
     }
 
     @Override
@@ -217,7 +232,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     /** Returns the documents after every batch passed to {@link #write}. */
     public DocumentTable getDocuments() {
-        return versions.getLast().documents();
+        return versions.lastEntry().getValue().documents();
     }
 
     public int getOpenSnapshotCount() {
@@ -226,20 +241,22 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     /** A crash can undo an unflushed repair. */
     boolean mayBeDamaged(int keyPrefix, Interval interval) {
-        return versions.subList(durableIndex, versions.size()).stream()
+        return versions.tailMap(durableIndex).values().stream()
                 .anyMatch(version -> StoreContent.isDamaged(version.documents(), latentDamage, keyPrefix, interval));
     }
 
     StoreContent drawSurvivingContent() {
-        int lastIndex = disk.drawSurvivingCount(durableIndex, versions.size() - 1);
-        disk.coverage.add("unflushed_store_batches_dropped", versions.size() - 1 - lastIndex);
-        StoreContent content = initialContent.copy();
+        int lastIndex = disk.drawSurvivingCount(durableIndex, versions.lastKey());
+        disk.coverage.add("unflushed_store_batches_dropped", versions.lastKey() - lastIndex);
+        StoreContent content = compactedContent.copy();
         content.latentDamage.addAll(latentDamage);
-        versions.subList(0, lastIndex + 1).forEach(version -> content.apply(version.batch(), version.documents()));
+        versions.headMap(lastIndex, true)
+                .values()
+                .forEach(version -> content.apply(version.batch(), version.documents()));
         for (int index : importIndexes) {
             if (index > lastIndex && disk.random.nextBoolean()) {
                 disk.coverage.increment("imports_ahead_of_dropped_batches");
-                versions.get(index).batch().forEach(put -> content.documents = content.documents.apply(put));
+                getVersion(index).batch().forEach(put -> content.documents = content.documents.apply(put));
             }
         }
         return content;
@@ -280,10 +297,22 @@ public final class SimulatedDocumentStore implements DocumentStore {
     }
 
     private void addDurableVersion(DocumentTable documents) {
-        visibleIndex = versions.size();
+        visibleIndex = versions.lastKey() + 1;
         durableIndex = visibleIndex;
         salvageIndexes.add(visibleIndex);
-        versions.add(new Version(List.of(), documents));
+        versions.put(visibleIndex, new Version(List.of(), documents));
+    }
+
+    private Version getVersion(int index) {
+        return Objects.requireNonNull(versions.get(index));
+    }
+
+    /** A run with large documents would otherwise keep gigabytes of overwritten values. */
+    private void removeOldVersions() {
+        int oldestReadIndex = pendingReadIndexes.isEmpty() ? visibleIndex : pendingReadIndexes.getFirst();
+        Map<Integer, Version> oldVersions = versions.headMap(Math.min(durableIndex, oldestReadIndex));
+        oldVersions.values().forEach(version -> compactedContent.apply(version.batch(), version.documents()));
+        oldVersions.clear();
     }
 
     private void startMeasurement(TrackUsage track, DocumentTable documents) {
