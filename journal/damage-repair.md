@@ -68,7 +68,7 @@ all three keys, and the other two had lost adjacent blocks.
 
 - A mark began just after the last readable key, so marks of adjacent blocks overlapped in absent keys. A search with backward seeks now finds the true start of the block.
 - Index separators without shortening remove the same overlap in one line, but only in new tables, and enlarge every index. Not chosen; the growth was not measured.
-- We first made the harness write the three in one batch. A reviewer reproduced the layout and showed that the test had been right, so it is unchanged.
+- We first made the harness write the three in one batch. A reproduction of the layout showed that the test had been right, so it is unchanged.
 - Open: if the damaged blocks of all owners span one gap with interleaved keys, no document is lost, but scans across the gap fail until `cluster scrub --accept-loss`.
 
 ## Splits

@@ -89,7 +89,7 @@ All 1,442,751 operations were linearizable, with 69,540 calls on split roots and
 5. **Recorded write results leaked until a node could not restart.** After SIGKILL, a node with 512 MiB of heap and a 56 MB document store exited
    with `OutOfMemoryError`. A copy of it, started with more heap, held 275 MB of `long[]` and 93 MB of `byte[]`; the cluster had 1,144 arcs.
    Only a write to an arc evicted its results, a split copied all of them into each piece, and the ring never shrank. Idle arcs now evict
-   their results, sooner under memory pressure, and rings shrink. For the final read of that run, the node was started by hand with 4 GiB.
+   their results, sooner under memory pressure, and rings shrink. For the final read of that run, the node was started separately with 4 GiB.
    After the fix, one node held 50 MB of `long[]` at the end of a run with more operations.
 6. **An empty member did not rejoin when all of its seeds had been removed.** n13 had the seeds n1 to n8, which had all been replaced, and
    retried them for the whole two minutes. It used the addresses of the peers that connected to it only if it had no seeds at all.

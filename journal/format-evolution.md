@@ -30,7 +30,7 @@ no generated decoder, and uses HTTP.
 
 One thread encodes and decodes a page (a request with 3 scans, and a reply with 12 documents of 700 bytes), or a write request with one such document.
 The figures are thread CPU time: the median and range of five alternating runs on a busy shared machine. protobuf-java 4.36.2 got every advantage
-that I knew: flattened messages, wrapped arrays, aliasing and a heap array. Its figures include the conversion to and from the records.
+that we knew: flattened messages, wrapped arrays, aliasing and a heap array. Its figures include the conversion to and from the records.
 
 | Codec | Page, ns | Bytes | Allocated | Write, ns | Bytes | Allocated |
 |---|---|---|---|---|---|---|

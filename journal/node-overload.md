@@ -80,9 +80,15 @@ row, and other processes may have disturbed the second.
 
 No run passed every check. The clients must refuse 320,000 to 410,000 calls/s on three or four cores, and already at 310,000 calls/s they
 reported saturated I/O threads. With 7 to 17 client cores and three for the nodes, three runs (one on about 8103034, two on d84b7a9)
-had peaks of 100,000 to 136,000 calls/s and passed every check but the latency beside floods; [their figures](../docs/guarantees.md#overload) are in the manual.
+had peaks of 100,000 to 136,000 calls/s and passed every check but the latency beside floods.
 Another benchmark overlapped the first. Writes are 16% of the calls but 9 to 14%
 of the successes at 5x, probably because a read can take any owner with room.
+
+| Client cores | Kept at 5x | p99 before | p99 after | Floods: refused | Floods: p99 |
+|---|---|---|---|---|---|
+| 7 | 84% | 12 ms | 9 ms | 0 | 18 ms |
+| 17, with `--clients 6` | 88% | 20 ms | 13 ms | 0 | 516 ms |
+| The same | 105% | 12 ms | 11 ms | 0 | 223 ms |
 
 Stalls: `bench --rate 20000` for 36 s on three nodes with four cores, with six SIGSTOPs of 400 ms (twice each: all nodes, one node, the
 client). The versions alternated. The new one also has a cheaper write path, which shortens the backlog.
