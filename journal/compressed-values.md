@@ -38,6 +38,21 @@ Single runs, in the order of the work. Each row adds to the one above.
 - Pinned indexes and filters with blocks of 4 KiB took 88 µs. They showed no gain, and would leave the memory budget, so they stay in the block cache.
 - Turning LZ4 off saved 2 µs per write and nothing per page. It stays on: RocksDB stores a block as it is unless LZ4 shrinks it, and plain values would otherwise double at their next compaction.
 
+## The block cache must be filled
+
+The figures above are of a scan that bypassed the block cache, as the model had advised. **That was a bug.** RocksDB applies `fill_cache` to filters and indexes too, and only new tables have theirs cached.
+After a restart, each scan and each size lookup read them again: 44 GB in a minute from a store of 100 MB, while writes timed out. The size lookups had always done so, but page reads had filled the cache for them.
+The benchmark never restarts, and so did not see it. Both now fill the cache.
+
+| Three further runs, side by side | Page from the page cache, µs | With its writes, µs | Cold reads |
+|---|---|---|---|
+| 0.2.0 | 77, 87, 78 | 92, 101, 93 | 2.16-2.59 |
+| Bypassing the block cache | 56, 58, 52 | 67, 68, 62 | 1.20-1.37 |
+| **Filling it** | 55, 65, 61 | **66, 76, 71** | 0.82-0.83 |
+
+The last count is not that of a page in no cache, because the block cache holds a third of this small store; the row above it is. In one more run, with the machine at four times its cores, the three took 87, 81 and 86 µs with their writes.
+Pinning every filter and index would allow bypassing again, but the Java binding has no setting that also charges them to the cache.
+
 ## The dictionary
 
 Compressed bytes over JSON bytes on 10,000 held-out documents, without keys and headers:
@@ -76,4 +91,9 @@ The estimate of garbage subtracts six deviations, since noise alone would otherw
 
 Five reader threads saturated at 3,000 pages/s on a busy disk. Their limit assumed that each holds blocks of 4 MiB. The usage now counts large documents, and a store without any gets one reader per 4 MiB of its budget, up to 64.
 
-Verification read each file in one burst and then paused. It now compares the page checksums of the sidecar, 256 KiB at a time. Neither change was measured by itself.
+Verification read each file in one burst and then paused. It now compares the page checksums of the sidecar, 256 KiB at a time. A requested scrub is limited to 32 MiB/s on a node that serves reads. None of these changes was measured.
+
+## Open
+
+`SteadyDeletesIT` failed once, on a machine at three times its cores: after a clean stop, its single node came back without a topology, as after a quarantine. The log was not kept.
+It did not recur in 46 runs of that test or in 18 restarts of a similar load, and 120,000 such documents survived a round trip through the codec. We do not know the cause, nor whether compression has a part in it.
