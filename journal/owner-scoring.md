@@ -63,6 +63,15 @@ With leadership transfer (e077b97) against 0.2.0, in the same setup at a load av
 | Whole run | 43.5 | 6.0 | 6.8 |
 | Pages on a third owner | 1.1% | 0.6% | 0.7% |
 
+## A lost zone
+
+On 12 machines, the 10 s in which a zone was cut off had a page p99 of 71, 44 and 19 ms in three clusters. We suspected that the hedges ran out of credit. `ZoneLossTest` refuted that for the simulator, which has
+no CPU time: p99 rose from 6.0 to 6.3 ms. The real histograms are flat from 50 to 170 ms, without a peak at any timeout, and the quorum floor did not move. That is the shape of a surviving node that stalls for
+about 150 ms while there is no third owner. The first elections of a third of the arcs may stall it; there is no profile.
+
+The same test found another defect. If clients still reach the zone, its nodes answer fastest, but are demoted after 10 s. An exclusion for one arc and one second taught a client with few reads
+nothing, and 40% of the reads touched a third owner. A probe that forms no quorum now also counts against the node: 6.4%.
+
 ## Open
 
 - In the first second of a kill the median page took 189 ms, so everything on those cores stalled, not only the reads of one node. Three kills in one run gave 367, 328 and 22 ms, and single clients 28 to 58, as with 0.2.0.

@@ -116,9 +116,10 @@ class ReadCall extends ArcCall {
                 && response instanceof Response.ReadResult result
                 && !result.nodes().contains(request.confirmingVoterId())) {
             // The reader has confirmed with another voter, as it does while the probed one is demoted.
-            context.table()
-                    .getRoute(arc)
-                    .excludePeer(context.table().findMemberPeer(request.confirmingVoterId()), nowNanos);
+            avoidVoter(
+                    context.table().getRoute(arc),
+                    context.table().findMemberPeer(request.confirmingVoterId()),
+                    nowNanos);
         }
         complete(arc, response);
     }
@@ -170,10 +171,18 @@ class ReadCall extends ArcCall {
             selection.onRefusal(this, newest.reader(), nowNanos);
             newest.reader().readScore.recordAttempt(TailScore.SLOW, nowNanos);
         } else if (rejection != null) {
-            probeCall.route.excludePeer(rejection.peer(), nowNanos);
+            avoidVoter(probeCall.route, rejection.peer(), nowNanos);
         }
         if (rejection != null || probeCall.pendingAttempts.isEmpty()) {
             switchToOrdinaryReads();
+        }
+    }
+
+    /** A node that is cut off from the others is demoted in all its arcs, and few clients read one arc twice while it is excluded. */
+    private static void avoidVoter(Route route, @Nullable Peer voter, long nowNanos) {
+        if (voter != null) {
+            route.excludePeer(voter, nowNanos);
+            voter.probeScore.recordAttempt(TailScore.SLOW, nowNanos);
         }
     }
 
