@@ -42,10 +42,6 @@ abstract class OwnerSelection {
         refusingPeers = List.of();
     }
 
-    final boolean hasRefusals() {
-        return !refusingPeers.isEmpty();
-    }
-
     /** Returns whether {@code peer} may get an attempt. A pending one counts as lost after a third of the timeout. */
     final boolean isEligible(Call call, Peer peer, long nowNanos) {
         context.monitor().pingIfUnhealthy(peer, nowNanos);

@@ -122,13 +122,8 @@ final class PartitionReader {
         }
 
         @Override
-        protected @Nullable String findClientConfirmingVoterId() {
-            return tentativeRead == null ? null : tentativeRead.confirmingVoterId();
-        }
-
-        @Override
-        protected boolean isLogProbedByClient() {
-            return tentativeRead != null && tentativeRead.isLogProbed();
+        protected Request.@Nullable TentativeRead findTentativeRead() {
+            return tentativeRead;
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.arcstore.node.read;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.Membership;
@@ -67,14 +68,21 @@ public abstract class ReadBarrier {
     /** {@code code} is NOT_OWNER, OVERLOADED or UNAVAILABLE. */
     protected abstract void onFailed(ErrorCode code, String reason);
 
-    /** Returns the node that the client probes itself, or null. A subclass that returns one must answer with {@link #createResponse}. */
-    protected @Nullable String findClientConfirmingVoterId() {
+    /** Returns the request of a client that probes a voter itself, or null. A subclass that returns one must answer with {@link #createResponse}. */
+    protected Request.@Nullable TentativeRead findTentativeRead() {
         return null;
     }
 
+    /** Returns the node that the client probes itself, or null. */
+    final @Nullable String findClientConfirmingVoterId() {
+        Request.TentativeRead tentativeRead = findTentativeRead();
+        return tentativeRead == null ? null : tentativeRead.confirmingVoterId();
+    }
+
     /** Returns whether the client's probe searches the log, which the result of a follower needs. */
-    protected boolean isLogProbedByClient() {
-        return false;
+    final boolean isLogProbedByClient() {
+        Request.TentativeRead tentativeRead = findTentativeRead();
+        return tentativeRead != null && tentativeRead.isLogProbed();
     }
 
     /** Returns {@code result}, as a tentative one if the barrier has passed on the condition that the client's confirming voter confirms it. */
