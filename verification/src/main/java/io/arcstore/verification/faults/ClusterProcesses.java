@@ -203,6 +203,10 @@ final class ClusterProcesses implements AutoCloseable {
         return ClientOptions.of(file.seeds(), file.token());
     }
 
+    URI getGateway() {
+        return URI.create(loadClusterFile().gateway());
+    }
+
     Path getDataDirectory(String nodeId) {
         return Path.of(getNode(nodeId).dataDirectory());
     }

@@ -8,6 +8,8 @@ enum Fault {
     /** SIGTERM: the node hands over its leaderships and exits. */
     TERMINATE(Category.PROCESS),
     PAUSE(Category.PROCESS),
+    /** One node is stopped for 20 to 80 ms four times per second, so reads avoid it and its leaderships move. */
+    FREEZE(Category.PROCESS),
     /** One node exchanges no packet with its peers. */
     ISOLATE(Category.NETWORK),
     /** Two groups of nodes exchange no packet. */
@@ -16,6 +18,8 @@ enum Fault {
     /** Each direction of each link fails independently. */
     PARTIAL_PARTITION(Category.NETWORK),
     DROP_CLIENT_REPLIES(Category.NETWORK),
+    /** One node loses 5% of the packets on all of its connections. */
+    PACKET_LOSS(Category.NETWORK),
     EMPTY_DISK(Category.DISK),
     OLD_DISK(Category.DISK),
     CORRUPT_FILE(Category.DISK),

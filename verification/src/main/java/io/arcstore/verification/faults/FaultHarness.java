@@ -42,6 +42,17 @@ public final class FaultHarness implements Callable<Integer> {
     private int callsPerSecond = 5_000;
 
     @Option(
+            names = "--clients",
+            description = "Java clients. A node batches its polls and syncs if 9 to 32 are active.")
+    private int clientCount = WorkloadOptions.DEFAULT_CLIENT_COUNT;
+
+    @Option(names = "--gateway", description = "Send a tenth of the calls through the HTTP gateway.")
+    private boolean usesGateway;
+
+    @Option(names = "--catalogs", description = "Also store documents that make the cluster train dictionaries.")
+    private boolean writesCatalogs;
+
+    @Option(
             names = "--faults",
             split = ",",
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
@@ -75,9 +86,9 @@ public final class FaultHarness implements Callable<Integer> {
         Capabilities available = Capabilities.readSystemProperties();
         List<Fault> enabledFaults =
                 faults.stream().filter(available::allowsFault).toList();
-        if (enabledFaults.isEmpty() || callsPerSecond <= 0) {
-            System.err.println("expected a positive --rate and --faults that can run; got " + callsPerSecond + " and "
-                    + enabledFaults);
+        if (enabledFaults.isEmpty() || callsPerSecond <= 0 || clientCount <= 0) {
+            System.err.println("expected a positive --rate and --clients, and --faults that can run; got "
+                    + callsPerSecond + ", " + clientCount + " and " + enabledFaults);
             return CommandLine.ExitCode.USAGE;
         }
 
@@ -95,9 +106,13 @@ public final class FaultHarness implements Callable<Integer> {
 
     private void runFaults(ClusterProcesses processes, List<Fault> enabledFaults) {
         ClientOptions options = processes.getClientOptions();
+        WorkloadOptions workloadOptions =
+                new WorkloadOptions(options, clientCount, usesGateway ? processes.getGateway() : null, writesCatalogs);
         try (ArcstoreClient client = ArcstoreClient.connect(options);
-                Workload workload =
-                        new Workload(options, seed, callsPerSecond, true, cluster.getOutputDirectory(), findings)) {
+                CounterSampler sampler = new CounterSampler(client, findings);
+                Workload workload = new Workload(
+                        workloadOptions, seed, callsPerSecond, true, cluster.getOutputDirectory(), findings)) {
+            sampler.startSampling();
             ClusterObserver observer = new ClusterObserver(client, findings);
             try {
                 observer.waitUntilRecovered();

@@ -12,6 +12,10 @@ import java.util.random.RandomGenerator;
 
 /** Injects process, network and disk faults into the current members, and removes them. Used by one thread. */
 final class FaultInjector {
+    private static final Duration FREEZE_PERIOD = Duration.ofMillis(250);
+    private static final int FREEZE_COUNT = 24;
+    private static final int LOSS_PERCENT = 5;
+
     private final ClusterProcesses processes;
     private final Findings findings;
     private final RandomGenerator random;
@@ -58,6 +62,8 @@ final class FaultInjector {
                 pausedNodeIds.add(nodeId);
                 processes.sendSignal(nodeId, "STOP");
             }
+            case FREEZE -> freezeRepeatedly(nodeId);
+            case PACKET_LOSS -> Firewall.dropRandomPackets(processes.getPort(nodeId), LOSS_PERCENT);
             case ISOLATE, PARTITION -> {
                 dropPackets(targetIds, otherIds, 1);
                 dropPackets(otherIds, targetIds, 1);
@@ -113,6 +119,17 @@ final class FaultInjector {
             }
         }
         return droppedLinks;
+    }
+
+    /** Blocks until the last freeze has ended. A paused node stays paused. */
+    private void freezeRepeatedly(String nodeId) {
+        for (int index = 0; index < FREEZE_COUNT && !pausedNodeIds.contains(nodeId); index++) {
+            Duration freezeDuration = Duration.ofMillis(random.nextInt(20, 80));
+            processes.sendSignal(nodeId, "STOP");
+            Waits.sleep(freezeDuration);
+            processes.sendSignal(nodeId, "CONT");
+            Waits.sleep(FREEZE_PERIOD.minus(freezeDuration));
+        }
     }
 
     private void eraseDisk(String nodeId) {

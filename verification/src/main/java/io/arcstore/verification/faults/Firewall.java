@@ -44,6 +44,15 @@ final class Firewall {
                 "nft", "add rule " + TABLE + " dropping ct mark 0 tcp sport " + port + " counter drop");
     }
 
+    /** Drops {@code percent} of the packets in both directions of every connection of the node on {@code port}. */
+    static void dropRandomPackets(int port, int percent) {
+        CommandResult.runChecked("nft", """
+                add rule %1$s dropping ct mark %2$s numgen random mod 100 < %3$s counter drop
+                add rule %1$s dropping tcp sport %2$s numgen random mod 100 < %3$s counter drop
+                add rule %1$s dropping tcp dport %2$s numgen random mod 100 < %3$s counter drop
+                """.formatted(TABLE, port, percent));
+    }
+
     /** Ends all partitions and returns how many packets they dropped. */
     static long healPartitions() {
         CommandResult rules = CommandResult.runCommand(List.of("nft", "list chain " + TABLE + " dropping"));

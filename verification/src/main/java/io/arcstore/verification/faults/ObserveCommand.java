@@ -53,8 +53,13 @@ final class ObserveCommand implements Callable<Integer> {
         ClientOptions options = cluster.toClientOptions();
         Files.createDirectories(outputDirectory);
         try (ArcstoreClient client = ArcstoreClient.connect(options);
-                Workload workload =
-                        new Workload(options, seed, callsPerSecond, !skipsClusterScan, outputDirectory, findings)) {
+                Workload workload = new Workload(
+                        new WorkloadOptions(options, WorkloadOptions.DEFAULT_CLIENT_COUNT, null, false),
+                        seed,
+                        callsPerSecond,
+                        !skipsClusterScan,
+                        outputDirectory,
+                        findings)) {
             for (int second = 0; second < durationSeconds; second += REPORT_INTERVAL_SECONDS) {
                 Waits.sleep(Duration.ofSeconds(REPORT_INTERVAL_SECONDS));
                 findings.logEvent(findings.formatProgress());

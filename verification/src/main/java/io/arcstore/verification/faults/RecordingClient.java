@@ -63,7 +63,7 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
                                 })));
     }
 
-    private CompletableFuture<Optional<ErrorCode>> recordWrite(
+    CompletableFuture<Optional<ErrorCode>> recordWrite(
             RootHistory root, List<Mutation> mutations, Supplier<CompletableFuture<Long>> sendCall) {
         HistoryRecorder.PendingWrite write = root.getRecorder().invokeWrite(name, mutations);
         return sendCall.get().handle((version, failure) -> {
@@ -101,14 +101,18 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
                 recordPage(root, read, page);
                 return Optional.of(page);
             }
-            ErrorCode code = getErrorCode(failure);
-            findings.incrementCount("reads " + code);
-            checkRefusal(code, queries, failure);
-            if (code == ErrorCode.DRAINING) {
-                findings.addViolation(Promise.DRAIN, "the read " + queries + " was refused with " + code);
-            }
+            recordReadFailure(queries, failure);
             return Optional.empty();
         });
+    }
+
+    void recordReadFailure(List<SubringQuery> queries, Throwable failure) {
+        ErrorCode code = getErrorCode(failure);
+        findings.incrementCount("reads " + code);
+        checkRefusal(code, queries, failure);
+        if (code == ErrorCode.DRAINING) {
+            findings.addViolation(Promise.DRAIN, "the read " + queries + " was refused with " + code);
+        }
     }
 
     /** Reads every document of {@code root}, and retries until that succeeds. */
@@ -182,7 +186,7 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
         return mutation.ifVersion() == 0 ? operation : operation.ifVersion(mutation.ifVersion());
     }
 
-    private static List<Subring> toSubrings(RootHistory root, List<SubringQuery> queries) {
+    static List<Subring> toSubrings(RootHistory root, List<SubringQuery> queries) {
         int pathOffset = root.getCoordinate().length() + 1;
         return queries.stream()
                 .map(query -> new Subring(

@@ -118,10 +118,12 @@ final class RootHistory {
     }
 
     ObservedDocument observeDocument(Document document) {
+        return observeDocument(document.getCoordinate().toString(), document.getVersion(), document.getJson());
+    }
+
+    ObservedDocument observeDocument(String documentCoordinate, long version, byte[] json) {
         ObservedDocument observed = new ObservedDocument(
-                document.getCoordinate().toString(),
-                document.getVersion(),
-                Padding.abbreviateDocument(document.getJson()).replace(PADDING, EMPTY_PADDING));
+                documentCoordinate, version, Padding.abbreviateDocument(json).replace(PADDING, EMPTY_PADDING));
         observeVersion(observed.coordinate(), observed.version());
         return internedDocuments.computeIfAbsent(observed, _ -> observed);
     }

@@ -1,7 +1,6 @@
 package io.arcstore.verification.faults;
 
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
@@ -17,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends random calls at a fixed rate through several clients. The load is open-loop with a limit per root, so an
@@ -25,6 +25,7 @@ import java.util.random.RandomGenerator;
 final class Workload implements AutoCloseable {
     private static final int ACTIVE_ROOT_COUNT = 24;
     private static final int GIANT_ROOT_COUNT = 3;
+    private static final int GATEWAY_PERCENT = 10;
     private static final long MAX_SCHEDULE_LAG_NANOS = 100_000_000;
 
     /** The short timeouts produce unknown outcomes, and the long ones produce retries across a whole fault. */
@@ -34,6 +35,7 @@ final class Workload implements AutoCloseable {
     private final Findings findings;
     private final List<RecordingClient> clients = new ArrayList<>();
     private final DirectCaller directCaller;
+    private final @Nullable GatewayCaller gatewayCaller;
     private final HistoryAuditor auditor;
     private final long seed;
     private final long callIntervalNanos;
@@ -47,7 +49,7 @@ final class Workload implements AutoCloseable {
 
     /** Starts the load. The roots are named after {@code seed}, and must not exist yet. */
     Workload(
-            ClientOptions options,
+            WorkloadOptions options,
             long seed,
             int callsPerSecond,
             boolean exportsAllRoots,
@@ -56,12 +58,16 @@ final class Workload implements AutoCloseable {
         this.findings = findings;
         this.seed = seed;
         this.callIntervalNanos = 1_000_000_000L / callsPerSecond;
-        for (Duration timeout : CLIENT_TIMEOUTS) {
-            ArcstoreClient client =
-                    ArcstoreClient.open(options.withReadTimeout(timeout).withWriteTimeout(timeout));
+        for (int index = 0; index < options.clientCount(); index++) {
+            Duration timeout = CLIENT_TIMEOUTS.get(index % CLIENT_TIMEOUTS.size());
+            ArcstoreClient client = ArcstoreClient.open(
+                    options.client().withReadTimeout(timeout).withWriteTimeout(timeout));
             clients.add(new RecordingClient("client" + clients.size(), client, findings));
         }
         this.directCaller = new DirectCaller(clients.getFirst().client(), findings);
+        this.gatewayCaller = options.gateway() == null
+                ? null
+                : new GatewayCaller(options.gateway(), options.client().token(), clients.getFirst(), findings);
         this.auditor = new HistoryAuditor(clients.getFirst(), outputDirectory, findings);
         for (int index = 0; index < ACTIVE_ROOT_COUNT; index++) {
             activeRoots.add(createRoot(index < GIANT_ROOT_COUNT));
@@ -73,7 +79,10 @@ final class Workload implements AutoCloseable {
                 suspensionLock.readLock(),
                 exportsAllRoots,
                 findings);
-        this.sender = CompletableFuture.allOf(startThread(this::sendCalls), startThread(cursorCheck::runPasses));
+        this.sender = CompletableFuture.allOf(
+                startThread(this::sendCalls),
+                startThread(cursorCheck::runPasses),
+                options.writesCatalogs() ? startThread(this::writeCatalogs) : CompletableFuture.completedFuture(null));
     }
 
     List<RootHistory> getActiveRoots() {
@@ -141,6 +150,9 @@ final class Workload implements AutoCloseable {
     public void close() {
         isStopped = true;
         auditor.close();
+        if (gatewayCaller != null) {
+            gatewayCaller.close();
+        }
         clients.forEach(client -> client.client().close());
     }
 
@@ -169,6 +181,18 @@ final class Workload implements AutoCloseable {
             requester.startSplits(new SplittableRandom(seed + lastRootId));
         }
         return root;
+    }
+
+    private void writeCatalogs() {
+        CatalogLoad load = new CatalogLoad(this, seed);
+        while (!isStopped) {
+            suspensionLock.readLock().lock();
+            try {
+                load.runStep();
+            } finally {
+                suspensionLock.readLock().unlock();
+            }
+        }
     }
 
     private void sendCalls() {
@@ -219,6 +243,9 @@ final class Workload implements AutoCloseable {
     }
 
     private CompletableFuture<?> sendRandomCall(RootHistory root, RandomGenerator random) {
+        if (gatewayCaller != null && random.nextInt(100) < GATEWAY_PERCENT) {
+            return gatewayCaller.sendRandomCall(root, random);
+        }
         CallGenerator generator = new CallGenerator(root, random);
         RecordingClient client = clients.get(random.nextInt(clients.size()));
         int percentile = random.nextInt(100);

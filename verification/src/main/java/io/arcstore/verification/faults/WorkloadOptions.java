@@ -1,0 +1,16 @@
+package io.arcstore.verification.faults;
+
+import io.arcstore.client.ClientOptions;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The callers of a {@link Workload}.
+ *
+ * @param gateway receives a share of the calls, unless it is null
+ * @param writesCatalogs whether a {@link CatalogLoad} runs too
+ */
+record WorkloadOptions(
+        ClientOptions client, int clientCount, @Nullable URI gateway, boolean writesCatalogs) {
+    static final int DEFAULT_CLIENT_COUNT = 4;
+}
