@@ -83,6 +83,8 @@ final class DamageInjector {
      * the retained log or a split. A history cannot express that, so no read may follow.
      */
     boolean salvageArcs() {
+        SavedDocumentsCheck savedDocuments = new SavedDocumentsCheck(cluster);
+        cluster.getNetwork().addObserver(savedDocuments::observeMessage);
         cluster.waitUntil("no arc needs an operator", () -> {
             if (cluster.getNodes().stream().noneMatch(node -> hasStoppedArc(node, /* isEstablished= */ false))) {
                 return true;
@@ -98,6 +100,7 @@ final class DamageInjector {
             cluster.runFor(SECOND);
             return false;
         });
+        savedDocuments.checkSavedFiles();
         return cluster.getNodes().stream()
                 .flatMap(node -> node.getProcess().getStatus().counters().stream())
                 .anyMatch(counter -> counter.name().equals("emptied_ranges") && counter.value() > 0);
@@ -121,8 +124,22 @@ final class DamageInjector {
                 .noneMatch(other -> other != null && !other.equals(replica) && other.findMachine() != null);
     }
 
+    /** A peer that is behind counts only until {@code replica} has found that it cannot be rebuilt. */
+    private boolean hasIntactPeer(ArcReplica replica) {
+        long minIndex = replica.getIntegrity() == Integrity.UNREPAIRABLE
+                ? replica.getRaft().getLog().getCommitIndex()
+                : 0;
+        return cluster.getNodeIds().stream()
+                .map(nodeId -> cluster.getInspector().findReplica(nodeId, replica.getArcId()))
+                .map(other -> other != null && other.getIntegrity() == Integrity.INTACT ? other.findMachine() : null)
+                .anyMatch(machine -> machine != null && machine.getAppliedIndex() >= minIndex);
+    }
+
     private void pollStoppedArcs() {
-        hasStoppedAnArc = cluster.getNodes().stream().anyMatch(node -> hasStoppedArc(node, /* isEstablished= */ false));
+        hasStoppedAnArc = cluster.getNodeIds().stream()
+                .flatMap(nodeId -> cluster.getInspector().listReplicas(nodeId).stream())
+                .filter(replica -> replica.getIntegrity() != Integrity.INTACT)
+                .anyMatch(replica -> isLimitedToMinority ? isOnlyReplica(replica) : !hasIntactPeer(replica));
         if (!hasStoppedAnArc) {
             cluster.getEnvironment().events().schedule(POLL_INTERVAL_NANOS, this::pollStoppedArcs);
         }
