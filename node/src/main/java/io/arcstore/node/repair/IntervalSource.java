@@ -142,7 +142,7 @@ final class IntervalSource {
                 ErrorCode.UNAVAILABLE, "node " + context.nodeId() + " " + reason + " arc " + request.arcId());
     }
 
-    private static Response createEmptyContents() {
+    static Response createEmptyContents() {
         return new IntervalContents(0, 0, false, new byte[0], List.of(), List.of(), null);
     }
 

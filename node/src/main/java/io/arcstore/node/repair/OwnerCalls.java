@@ -3,12 +3,14 @@ package io.arcstore.node.repair;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
 import io.arcstore.node.core.PeerCalls;
 import io.arcstore.node.core.PeerMonitor;
 import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse.IntervalContents;
 import io.arcstore.protocol.Request;
@@ -17,6 +19,7 @@ import io.arcstore.raft.PeerState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,13 +50,42 @@ final class OwnerCalls {
 
     /** Collects responses until one comes from an intact replica that has reached {@code state}, or all other owners have answered. */
     void findIntactOwner(ArcReplica replica, ArcState state, Consumer<Map<String, Response>> callback) {
-        callNodes(listPeerIds(replica), createRead(state, List.of()), TIMEOUT_NANOS, OwnerCalls::isIntact, callback);
+        callSources(replica, createRead(state, List.of()), OwnerCalls::isIntact, callback);
     }
 
     /** Asks the other owners for the {@link IntervalContents} of {@code intervals} at the index of {@code state}. */
     void readIntervals(
             ArcReplica replica, ArcState state, List<Interval> intervals, Consumer<Map<String, Response>> callback) {
-        callNodes(listPeerIds(replica), createRead(state, intervals), TIMEOUT_NANOS, _ -> false, callback);
+        callSources(replica, createRead(state, intervals), _ -> false, callback);
+    }
+
+    /** A former owner refuses because it is behind, but it gets no more entries. Waiting for it would block every salvage. */
+    private void callSources(
+            ArcReplica replica,
+            Request read,
+            Predicate<Response> isSufficient,
+            Consumer<Map<String, Response>> callback) {
+        callNodes(listPeerIds(replica), read, TIMEOUT_NANOS, isSufficient, responses -> {
+            responses.replaceAll((peerId, response) -> response instanceof Response.ErrorResponse
+                            && peers.getState(peerId).isReachable()
+                            && isFormerOwner(replica, peerId)
+                    ? IntervalSource.createEmptyContents()
+                    : response);
+            callback.accept(responses);
+        });
+    }
+
+    /** Such a node keeps its replica until the move ends, which damage can prevent. */
+    private static boolean isFormerOwner(ArcReplica replica, String peerId) {
+        ArcStateMachine machine = replica.findMachine();
+        Placement placement = replica.findPlacement();
+        return machine != null
+                && placement != null
+                && !machine.getMembership().getNodeIds().contains(peerId)
+                && !Objects.requireNonNull(replica.getRaft().getLog().getMembership())
+                        .getNodeIds()
+                        .contains(peerId)
+                && !placement.getTargetOwners().contains(peerId);
     }
 
     private static Request createRead(ArcState state, List<Interval> intervals) {

@@ -15,6 +15,7 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.routing.Page;
@@ -242,6 +243,26 @@ class DamageTest extends Scenario {
         assertThat(awaitErrorCode(client.get(getOrder(20)))).isEqualTo(ErrorCode.DATA_DAMAGED);
 
         callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+
+        assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
+    }
+
+    /** The controller does not learn that the move has ended, so n3 keeps a replica that gets no more entries. */
+    @Test
+    void formerOwnerThatIsBehindDoesNotBlockASalvage() {
+        List<String> targetOwners = List.of("n1", "n2", "n4");
+        holdMessages(envelope -> hasCall(envelope, ControllerRequest.SubmitReports.class)
+                || hasCall(envelope, Request.RelayReports.class));
+        operator.requestMove(ARC_ID, targetOwners).awaitValue();
+        cluster.runFor(5 * SECOND);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        for (int index = 0; index < targetOwners.size(); index++) {
+            damageOrders(targetOwners.get(index), index, index + 1);
+        }
+        callNode("n4", new ScrubRequest.VerifyFiles());
+        assertThat(inspector.findReplica("n3", ARC_ID)).isNotNull();
+
+        acceptLoss("n1");
 
         assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
     }
