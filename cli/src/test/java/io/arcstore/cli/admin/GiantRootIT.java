@@ -9,12 +9,15 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.Operation;
 import io.arcstore.routing.Subring;
+import io.arcstore.routing.SubringResult;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,10 +51,13 @@ class GiantRootIT {
         TestCluster.waitUntil("sellers/7 is on several nodes", () -> countNodes("sellers/7") > 1);
         assertThat(client.locate("sellers/70").arcs()).hasSize(1);
         TestCluster.waitUntil(
-                "status ranks sellers/7 first",
-                () -> cluster.run("status")
-                        .requireSuccess()
-                        .matches("(?s).*LARGEST ROOT[A-Z ]*\\nsellers/7 +1150000 .*"));
+                "status ranks sellers/7 first, with an estimate within 2%",
+                () -> {
+                    Matcher row = Pattern.compile("LARGEST ROOT[A-Z ]*\\nsellers/7 +([0-9]+) ")
+                            .matcher(cluster.run("status").requireSuccess());
+                    return row.find() && Math.abs(Integer.parseInt(row.group(1)) - childCount) <= childCount / 50;
+                });
+        assertThat(countOrders("sellers/7")).isEqualTo(childCount);
 
         writeOrders("sellers/7", 5, childCount - 5, Operation::delete);
 
@@ -133,6 +139,19 @@ class GiantRootIT {
                 .map(document ->
                         Integer.valueOf(document.getCoordinate().segments().getLast()))
                 .toList();
+    }
+
+    private static int countOrders(String root) {
+        int orderCount = 0;
+        String cursor = null;
+        do {
+            Subring subring = Subring.of("orders").withLimit(10_000).withCursor(cursor);
+            SubringResult result =
+                    client.read(root, List.of(subring)).subrings().getFirst();
+            orderCount += result.documents().size();
+            cursor = result.cursor();
+        } while (cursor != null);
+        return orderCount;
     }
 
     private static long countNodes(String root) {

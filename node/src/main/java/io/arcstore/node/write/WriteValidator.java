@@ -69,13 +69,14 @@ final class WriteValidator {
                     "the write has " + byteCount + " bytes of documents; the limit is " + Limits.MAX_BATCH_BYTES);
         }
         for (int index = 0; index < mutations.size(); index++) {
-            validateMutation(mutations.get(index), isOverwrittenByNext(mutations, index), write.root(), rootDepths);
+            validateMutation(mutations.get(index), isExistenceTest(mutations, index), write.root(), rootDepths);
         }
     }
 
-    /** A gateway tests that a document exists by a patch whose result the next mutation discards. */
-    private static boolean isOverwrittenByNext(List<Mutation> mutations, int index) {
-        if (index + 1 == mutations.size()) {
+    /** A gateway tests that a document exists by the patch {@code 0}, whose result the next mutation discards. */
+    private static boolean isExistenceTest(List<Mutation> mutations, int index) {
+        byte[] json = mutations.get(index).json();
+        if (json.length != 1 || json[0] != '0' || index + 1 == mutations.size()) {
             return false;
         }
         Mutation next = mutations.get(index + 1);
@@ -87,7 +88,7 @@ final class WriteValidator {
     }
 
     private static void validateMutation(
-            Mutation mutation, boolean isOverwritten, Position root, RootDepths rootDepths) {
+            Mutation mutation, boolean isExistenceTest, Position root, RootDepths rootDepths) {
         Position position = mutation.position();
         Coordinate coordinate = PositionCodec.decode(position);
         if (!PositionCodec.encode(coordinate, rootDepths).equals(position)) {
@@ -118,7 +119,7 @@ final class WriteValidator {
                     ErrorCode.INVALID_REQUEST,
                     "the check of '" + coordinate + "' has no condition, so it would guard nothing");
         }
-        if (mutation.kind() == Mutation.Kind.PATCH && !isOverwritten && !JsonDocuments.isObject(mutation.json())) {
+        if (mutation.kind() == Mutation.Kind.PATCH && !isExistenceTest && !JsonDocuments.isObject(mutation.json())) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_DOCUMENT,
                     "the patch of '" + coordinate
