@@ -27,7 +27,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot repair its damaged replicas. Run 'arcstore cluster scrub'."
       - alert: ArcstoreDamageFound
-        expr: increase(arcstore_damage_detections_total[1d]) > 0 or increase(arcstore_checksum_mismatches_total[1d]) > 0 or (arcstore_damage_detections_total > 0 and time() - process_start_time_seconds < 86400)
+        expr: increase(arcstore_damage_detections_total[1d]) > 0 or increase(arcstore_damaged_files_total[1d]) > 0 or increase(arcstore_checksum_mismatches_total[1d]) > 0 or (arcstore_damage_detections_total + arcstore_damaged_files_total > 0 and time() - process_start_time_seconds < 86400)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged or differing data within a day. Check its disk, and run 'arcstore cluster scrub'."

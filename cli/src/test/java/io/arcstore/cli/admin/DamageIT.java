@@ -52,6 +52,7 @@ class DamageIT {
             assertThat(exportDocuments(cluster)).isEqualTo(expectedDocuments);
             try (ArcstoreClient client = cluster.connect()) {
                 assertThat(client.getStatus().nodes()).allSatisfy(node -> {
+                    assertThat(node.getCounters().get("damaged_files")).isPositive();
                     assertThat(node.getCounters().get("repaired_documents")).isZero();
                     assertThat(node.getCounters().get("snapshots_installed")).isZero();
                 });

@@ -49,7 +49,7 @@ public enum Counter {
     PARTITION_VALIDATIONS,
     /** Scans of empty intervals that cross-arc reads skipped because of a seal. */
     SEALED_SCANS_SKIPPED,
-    /** Times that a replica found new damage among its documents. */
+    /** Times that a replica found new damage beyond parity among its documents. */
     DAMAGE_DETECTIONS,
     /** Documents that damaged replicas have received from other owners. */
     REPAIRED_DOCUMENTS,
@@ -57,6 +57,8 @@ public enum Counter {
     EMPTIED_RANGES,
     /** Completed reads of all files of the document store. */
     FILE_VERIFICATIONS,
+    /** Files that those reads found damaged, and tables that parity had restored before them. */
+    DAMAGED_FILES,
     /** Completed comparisons of the replicas of a led arc. */
     COMPARED_ARCS,
     CHECKSUM_MISMATCHES,

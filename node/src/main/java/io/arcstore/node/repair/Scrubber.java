@@ -84,6 +84,7 @@ final class Scrubber {
     void verifyFiles(long bytesPerSecond, Consumer<Response> callback) {
         context.store().verifyFiles(bytesPerSecond, damagedFileCount -> {
             context.counters().increment(Counter.FILE_VERIFICATIONS);
+            context.counters().add(Counter.DAMAGED_FILES, damagedFileCount);
             callback.accept(new RepairResponse.FileVerification(damagedFileCount));
         });
     }
