@@ -58,8 +58,7 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
                 repeatTask(1, () -> List.copyOf(connections.values()).forEach(NodeConnection::checkTimeout)),
                 repeatTask(
                         TOPOLOGY_REFRESH_SECONDS,
-                        () -> router.fetchTopology(
-                                TimeUnit.SECONDS.toNanos(TOPOLOGY_REFRESH_SECONDS), topology -> {}, failure -> {})));
+                        () -> router.pollTopology(TimeUnit.SECONDS.toNanos(TOPOLOGY_REFRESH_SECONDS))));
     }
 
     private Future<?> repeatTask(long intervalSeconds, Runnable task) {

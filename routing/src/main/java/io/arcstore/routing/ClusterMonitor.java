@@ -3,6 +3,7 @@ package io.arcstore.routing;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.CredentialRequest;
@@ -12,9 +13,11 @@ import io.arcstore.protocol.Response;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Refreshes the topology, scores peers and pings unhealthy ones. Calls trigger all of that, so an idle router sends nothing. */
@@ -42,6 +45,18 @@ final class ClusterMonitor {
     void fetchTopology(long timeoutNanos, Consumer<Topology> onSuccess, Consumer<ArcstoreException> onFailure) {
         dispatcher.start(
                 new TopologyCall(dispatcher, table, this, orderPeers(true), timeoutNanos, onSuccess, onFailure));
+    }
+
+    /** Asks the members for a newer topology. A seed that has left the cluster is asked only for a call. */
+    void pollTopology(long timeoutNanos) {
+        List<Peer> peers = orderPeers(true);
+        Topology known = table.findTopology();
+        if (known != null) {
+            Set<String> addresses =
+                    known.getCluster().members().stream().map(Member::address).collect(Collectors.toSet());
+            peers.removeIf(peer -> !addresses.contains(peer.address));
+        }
+        dispatcher.start(new TopologyCall(dispatcher, table, this, peers, timeoutNanos, topology -> {}, failure -> {}));
     }
 
     void resolveToken(

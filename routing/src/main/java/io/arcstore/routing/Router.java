@@ -119,6 +119,11 @@ public final class Router {
         context.monitor().fetchTopology(timeoutNanos, onSuccess, onFailure);
     }
 
+    /** Looks for a newer topology without a call, and ignores a failure. */
+    public void pollTopology(long timeoutNanos) {
+        context.monitor().pollTopology(timeoutNanos);
+    }
+
     /** Asks any node whose topology has at least {@code minEpoch} for the permissions of {@code token}. */
     public void resolveToken(
             String token,
