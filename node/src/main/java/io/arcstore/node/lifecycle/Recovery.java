@@ -78,10 +78,7 @@ final class Recovery implements SharedLog.ReplayListener {
             case SnapshotInstalled(ReplicaId id, LogPosition(long term, long index)) ->
                 getHistory(id).replaySlice(new LogSlice(index, term, List.of(), index, term));
             case ReplicaDestroyed(ReplicaId id) -> histories.remove(id.arcId());
-            case ReplicasListed listed ->
-                listed.replicas()
-                        .forEach(
-                                summary -> getHistory(summary.descriptor().id()).replaySummary(summary));
+            case ReplicasListed listed -> replayListing(listed.replicas());
             case AppendEnded _ -> {}
         }
     }
@@ -90,6 +87,16 @@ final class Recovery implements SharedLog.ReplayListener {
     public void onRecordsLost() {
         hasLostRecords = true;
         histories.values().forEach(ReplicaHistory::markUnverified);
+    }
+
+    /**
+     * A replica that a listing omits is created later, so an earlier gap holds none of its records. The exception is the child of a
+     * parent with an unbounded loss, which may apply a split for the second time.
+     */
+    private void replayListing(List<ReplicaSummary> summaries) {
+        summaries.forEach(summary -> getHistory(summary.descriptor().id()).replaySummary(summary));
+        hasLostRecords &= summaries.stream()
+                .anyMatch(summary -> summary.hardState().lostEnd().equals(LogPosition.UNBOUNDED));
     }
 
     private void replayEntries(ReplicaHistory history, LogSlice slice, long address) {

@@ -118,6 +118,27 @@ class LogLossTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
 
+    @Test
+    void repairedLossDoesNotAffectAReplicaThatIsCreatedLater() {
+        restartNodes(List.of("n4"), () -> loseLastLogRecord("n4"));
+        cluster.waitUntil("n4 has applied its admission", () -> inspector.isRecovered("n4"));
+        cluster.runFor(200 * MILLISECOND);
+        restartNodes(List.of("n4"));
+        cluster.runFor(200 * MILLISECOND);
+
+        // The snapshot becomes durable in the store, but the creation of its replica does not in the log.
+        getDisk("n4").setLogHung(true);
+        operator.requestMove(ARC_ID, List.of("n1", "n2", "n4")).awaitValue();
+        cluster.waitUntil("n4 has installed a snapshot", () -> getCounter("n4", "snapshots_installed") > 0);
+        holdMessagesTo("n4", RaftMessage.Append.class);
+        getDisk("n4").dropAllUnsyncedWritesOnCrash();
+        restartNodes(List.of("n4"));
+        cluster.waitUntil("n4 has opened its replica", () -> inspector.findReplica("n4", ARC_ID) != null);
+
+        assertThat(inspector.findReplica("n4", ARC_ID).getDurable().hasLostEntries())
+                .isFalse();
+    }
+
     /** No listing follows that record, so the node knows no bound of its loss. */
     private void loseLastLogRecord(String nodeId) {
         SimulatedNode node = cluster.getNode(nodeId);
