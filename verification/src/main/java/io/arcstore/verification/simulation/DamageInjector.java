@@ -107,21 +107,26 @@ final class DamageInjector {
     }
 
     /**
-     * Damage on one node may stop only an arc whose other owners have all skipped its split. Unless {@code isEstablished}, a replica
-     * also counts while it still looks for an intact owner.
+     * Damage on one node may stop only an arc that has no other current replica. Unless {@code isEstablished}, a replica also counts
+     * while it still looks for an intact owner.
      */
     private boolean hasStoppedArc(SimulatedNode node, boolean isEstablished) {
         return cluster.getInspector().listReplicas(node.getId()).stream()
                 .filter(replica -> isEstablished
                         ? replica.getIntegrity() == Integrity.UNREPAIRABLE
                         : replica.getIntegrity() != Integrity.INTACT)
-                .anyMatch(replica -> !isLimitedToMinority || isOnlyReplica(replica));
+                .anyMatch(replica -> !isLimitedToMinority || isOnlyCurrentReplica(replica));
     }
 
-    private boolean isOnlyReplica(ArcReplica replica) {
+    /** Every other owner has skipped the split of the arc, has crashed during a rebuild, or is behind the retained log. */
+    private boolean isOnlyCurrentReplica(ArcReplica replica) {
         return cluster.getNodeIds().stream()
                 .map(nodeId -> cluster.getInspector().findReplica(nodeId, replica.getArcId()))
-                .noneMatch(other -> other != null && !other.equals(replica) && other.findMachine() != null);
+                .noneMatch(other -> other != null
+                        && !other.equals(replica)
+                        && other.findMachine() != null
+                        && other.getRaft().getLog().getLastIndex()
+                                >= replica.getRaft().getLog().getBaseIndex());
     }
 
     /** A peer that is behind counts only until {@code replica} has found that it cannot be rebuilt. */
@@ -139,7 +144,7 @@ final class DamageInjector {
         hasStoppedAnArc = cluster.getNodeIds().stream()
                 .flatMap(nodeId -> cluster.getInspector().listReplicas(nodeId).stream())
                 .filter(replica -> replica.getIntegrity() != Integrity.INTACT)
-                .anyMatch(replica -> isLimitedToMinority ? isOnlyReplica(replica) : !hasIntactPeer(replica));
+                .anyMatch(replica -> isLimitedToMinority ? isOnlyCurrentReplica(replica) : !hasIntactPeer(replica));
         if (!hasStoppedAnArc) {
             cluster.getEnvironment().events().schedule(POLL_INTERVAL_NANOS, this::pollStoppedArcs);
         }
