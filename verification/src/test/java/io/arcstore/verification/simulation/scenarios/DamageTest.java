@@ -247,24 +247,34 @@ class DamageTest extends Scenario {
         assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
     }
 
-    /** The controller does not learn that the move has ended, so n3 keeps a replica that gets no more entries. */
     @Test
     void formerOwnerThatIsBehindDoesNotBlockASalvage() {
-        List<String> targetOwners = List.of("n1", "n2", "n4");
-        holdMessages(envelope -> hasCall(envelope, ControllerRequest.SubmitReports.class)
-                || hasCall(envelope, Request.RelayReports.class));
-        operator.requestMove(ARC_ID, targetOwners).awaitValue();
-        cluster.runFor(5 * SECOND);
+        List<String> targetOwners = moveArcWithoutController();
         client.put(PROFILE, NEW_VALUE).awaitValue();
         for (int index = 0; index < targetOwners.size(); index++) {
             damageOrders(targetOwners.get(index), index, index + 1);
         }
         callNode("n4", new ScrubRequest.VerifyFiles());
-        assertThat(inspector.findReplica("n3", ARC_ID)).isNotNull();
 
         acceptLoss("n1");
 
+        assertThat(inspector.findReplica("n3", ARC_ID)).isNotNull();
         assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
+    }
+
+    @Test
+    void formerOwnerThatIsBehindSavesTheLastCopyBeforeASalvageEmptiesIt() {
+        List<String> targetOwners = moveArcWithoutController();
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        targetOwners.forEach(nodeId -> damageOrders(nodeId, 3, 4));
+        callNode("n4", new ScrubRequest.VerifyFiles());
+
+        acceptLoss("n1");
+
+        assertThat(listSavedValues("n3")).containsExactly(createValue(3));
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+        healCluster();
+        deleteLostOrders();
     }
 
     /** The leader logs a patch of three documents as it is, so every replica reads them. */
@@ -467,6 +477,25 @@ class DamageTest extends Scenario {
 
     private void damageOrders(String nodeId, int startIndex, int endIndex) {
         getStore(nodeId).injectDamage(0, new Interval(getPosition(startIndex), getPosition(endIndex)));
+    }
+
+    /** The controller cannot end the move until the healing, so n3 keeps a replica that gets no more entries. Returns the new owners. */
+    private List<String> moveArcWithoutController() {
+        List<String> targetOwners = List.of("n1", "n2", "n4");
+        holdMessages(envelope -> hasCall(envelope, ControllerRequest.SubmitReports.class)
+                || hasCall(envelope, Request.RelayReports.class));
+        operator.requestMove(ARC_ID, targetOwners).awaitValue();
+        cluster.runFor(SECOND);
+        isolateNodes("n5");
+        isolateNodes("n6");
+        cluster.runFor(4 * SECOND);
+        assertThat(inspector
+                        .findReplica("n3", ARC_ID)
+                        .findMachine()
+                        .getMembership()
+                        .getNodeIds())
+                .containsExactlyInAnyOrderElementsOf(targetOwners);
+        return targetOwners;
     }
 
     private void leaveOrdersOnlyOnALaggingOwner() {

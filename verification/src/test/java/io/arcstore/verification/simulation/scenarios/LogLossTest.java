@@ -5,6 +5,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.raft.RaftMessage;
@@ -137,6 +138,52 @@ class LogLossTest extends Scenario {
 
         assertThat(inspector.findReplica("n4", ARC_ID).getDurable().hasLostEntries())
                 .isFalse();
+    }
+
+    /** The lost records include the creation of the child, and the store has the second child before the log does. */
+    @Test
+    void childThatIsCreatedAgainKeepsTheUnboundedLossOfItsParent() {
+        client.put(BILLING, OLD_VALUE).awaitValue();
+        checker.awaitIdle();
+        SimulatedNode node = cluster.getNode("n2");
+        int startIndex = node.copyDisk().getLogRecordCount();
+        // The leader retains the split for n2, and the parent does not move away.
+        MessageHold acknowledgements = holdMessages(
+                envelope -> envelope.senderId().equals("n2") && envelope.carries(RaftMessage.AppendAccepted.class));
+        holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
+                && envelope.message() instanceof PeerMessage.Consensus consensus
+                && consensus.arcId() == ARC_ID);
+        long childId = splitBefore(PROFILE);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        cluster.runFor(200 * MILLISECOND);
+        holdMessages(envelope -> envelope.receiverId().equals("n2")
+                && envelope.message() instanceof PeerMessage.Consensus consensus
+                && consensus.arcId() == childId);
+        MessageHold appends = holdMessagesTo("n2", RaftMessage.Append.class);
+        getDisk("n2").dropAllUnsyncedWritesOnCrash();
+        restartNodes(List.of("n2"), () -> {
+            DiskImage image = node.copyDisk();
+            node.restoreDisk(image.withLostLogRecords(startIndex, image.getLogRecordCount()));
+        });
+        cluster.runFor(200 * MILLISECOND);
+        assertThat(inspector.findReplica("n2", childId)).isNull();
+
+        getDisk("n2").setLogHung(true);
+        acknowledgements.stopCapturing();
+        appends.stopCapturing();
+        cluster.waitUntil("n2 has applied the split again", () -> inspector.findReplica("n2", childId) != null);
+        // The store buffers its writes for a second.
+        cluster.runFor(2 * SECOND);
+        getDisk("n2").getStore().flush(() -> {});
+        cluster.runFor(200 * MILLISECOND);
+        assertThat(inspector.findReplica("n2", childId).getDurable().hasLostEntries())
+                .isTrue();
+        getDisk("n2").dropAllUnsyncedWritesOnCrash();
+        restartNodes(List.of("n2"));
+        cluster.waitUntil("n2 has opened the child", () -> inspector.findReplica("n2", childId) != null);
+
+        assertThat(inspector.findReplica("n2", childId).getDurable().hasLostEntries())
+                .isTrue();
     }
 
     /** No listing follows that record, so the node knows no bound of its loss. */
