@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline`, commit 27e8067d4f0c6a021b5ca27b11439d6e874eb454, is the reference for later speed work. It was measured three times,
-alternating with PostgreSQL, by the method of [docs/performance.md](../docs/performance.md). No request failed and no answer was wrong.
+alternating with PostgreSQL, by the method of [one-client-figures.md](one-client-figures.md#method). No request failed and no answer was wrong.
 
 | Pages/s, in the order run | Pages per server CPU-second | Page p99, ms | Write p99, ms |
 |---|---|---|---|

@@ -6,7 +6,7 @@ puts a shopper's rows side by side in PostgreSQL's heap, which a real order hist
 ## Method
 
 `scripts/benchmark-cold` loads the accounts and then the orders in 64 rounds, without a memory limit, and restarts the servers under the limit with
-an empty page cache. Every figure is from one run. [docs/performance.md](../docs/performance.md#cold-data) has the comparison. PostgreSQL's run at
+an empty page cache. Every figure is from one run. [one-client-figures.md](one-client-figures.md#cold-data) has the comparison. PostgreSQL's run at
 800,000 shoppers stored 55 GiB and hit the timeout of the measurement before its first result. At 400,000 its disk reads were still falling from step
 to step, so a longer warm-up may raise its figures. The peers have the schemas of the in-memory runs; a covering index and `CLUSTER` were not tried.
 

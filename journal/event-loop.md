@@ -48,3 +48,8 @@ We expected cold caches and page tables to dominate a loop that runs for 100 µs
 
 In a sampling profile at 3,000 pages/s per node, `send` takes about 30% of the loop. Half of that wakes the receiving client's thread, which is an interrupt between virtual cores. TLS takes 11%,
 sleeping 7% and the codec 10%. Nothing else exceeds 5%.
+
+## The gateway
+
+A request crossed from the HTTP loop to the client's loop and back. They now share their loops, so one thread serves it. On a busy machine a page took 108 and 121 µs in the gateway before, and 118 and 94 after.
+That is within the noise, and **the target of 40 µs is missed**. No second design was built.

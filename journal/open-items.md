@@ -1,0 +1,34 @@
+# Open items
+
+Known misses and findings that nobody has fixed. [Performance](../docs/performance.md) has the current figures.
+
+## Latency
+
+- Shoppers' p99 misses 15 ms in the window of a zone's loss, and in some runs at its return and at a first split ([twelve-machines.md](twelve-machines.md)).
+- The split seller's page waits for the leader of every written partition: up to a second at a zone's loss, and up to 177 ms until a slow leader has handed over.
+  On three nodes of one machine its median is 3.3 to 3.8 times the shoppers'. Clock skew of the client slows it, and a read can delay that root's writes by up to 128 ms ([split-root-pages.md](split-root-pages.md)).
+- The first heavy user of a process raises page p99 to between 12 and 32 ms. Backups have no byte rate ([heavy-users.md](heavy-users.md)).
+- Packet loss took up to 11 s to move a node's leaderships. Slow reads of the store do not mark a node as slow ([slow-nodes.md](slow-nodes.md)).
+- With 100 clients and all nodes on one overloaded machine, a kill and return gave a p99 of 0.4 to 6 s.
+- A split logs `peer unreachable` for a peer that is reachable.
+
+## Cost
+
+- The gateway takes about 100 µs per page, against a target of 40 ([event-loop.md](event-loop.md#the-gateway)).
+- 7,500 pages/s on each of twelve machines, and 10,500 writes/s to one seller, were only run on a saturated network.
+
+## Recovery
+
+- A snapshot deletes a replica's old documents about 2 s before the new ones are durable. The sender still has them.
+- `cluster recover` ignores a node's refusal to save its documents.
+- An arc whose every owner is damaged beyond parity waits for an operator.
+- A third node's proof that two others were rolled back is only in its memory.
+- `SteadyDeletesIT` once lost its topology after a clean stop ([compressed-values.md](compressed-values.md#open)). The probable cause was fixed in 02fe131: a manifest that grew while it was copied was "restored" at the wrong offsets.
+- Text that five roots share can outlive the erasure deadline in a dictionary.
+
+## Not tested
+
+- The DNS cache's lifetime of 1 s, against a real name server.
+- Dictionaries in the simulator; only the fault harness has them.
+- `BadSectorIT` is skipped without `btrfs-progs`.
+- The fleet of 240 nodes, on 0.3.0.
