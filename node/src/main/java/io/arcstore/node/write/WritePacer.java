@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -79,10 +80,18 @@ final class WritePacer {
         this.pacer = new BulkPacer(scheduler, scanner.getPageActivity(), BYTES_PER_SECOND);
     }
 
-    /** Runs {@code task} in its turn, or {@code onTimeout} if that comes too long after {@code arrivalNanos}. */
-    void submitLargeWrite(long byteCount, long arrivalNanos, Runnable task, Runnable onTimeout) {
+    /**
+     * Runs {@code task} in its turn, or {@code onTimeout} if that comes too long after {@code arrivalNanos}. Once {@code isObsolete}
+     * holds, {@code task} only answers, and runs without a charge, which would delay the next attempt of the same write.
+     */
+    void submitLargeWrite(
+            long byteCount, long arrivalNanos, BooleanSupplier isObsolete, Runnable task, Runnable onTimeout) {
         long chargedBytes = byteCount > MAX_SINGLY_CHARGED_BYTES ? 2 * byteCount : byteCount;
-        pacer.submitTask(Math.min(chargedBytes, MAX_CHARGED_BYTES), () -> isExpired(arrivalNanos), task, onTimeout);
+        pacer.submitTask(
+                Math.min(chargedBytes, MAX_CHARGED_BYTES),
+                () -> isObsolete.getAsBoolean() || isExpired(arrivalNanos),
+                task,
+                () -> (isObsolete.getAsBoolean() ? task : onTimeout).run());
     }
 
     /**
@@ -103,6 +112,7 @@ final class WritePacer {
             submitLargeWrite(
                     byteCount / READ_BYTES_PER_CHARGED_BYTE,
                     arrivalNanos,
+                    /* isObsolete= */ () -> false,
                     () -> {
                         scheduler.schedule(EVALUATION_TIMEOUT_NANOS, evaluation::release);
                         task.accept(evaluation::release);

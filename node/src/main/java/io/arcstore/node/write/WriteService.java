@@ -80,6 +80,7 @@ public final class WriteService {
             pacer.submitLargeWrite(
                     Mutation.countBytes(write.mutations()),
                     arrival.nanos(),
+                    () -> !isNewForLeader(write),
                     () -> startWrite(write, responder, arrival),
                     () -> responder.accept(errorResponses.createOverloaded(write.arcId())));
         } else {
@@ -87,11 +88,14 @@ public final class WriteService {
         }
     }
 
-    /** Returns whether this node would append {@code write} to a log, rather than answer it at once. */
+    /** Returns whether this node would apply {@code write}, rather than refuse it or answer with a recorded result. */
     private boolean isNewForLeader(Request.Write write) {
         ArcReplica replica = replicas.find(write.arcId());
         ArcStateMachine machine = replica == null || !replica.getRaft().isLeader() ? null : replica.findMachine();
-        return machine != null && write.canTakeEffect() && machine.getResults().find(write.id()) == null;
+        return machine != null
+                && write.canTakeEffect()
+                && write.arcEpoch() >= machine.getArc().getEpoch()
+                && machine.getResults().find(write.id()) == null;
     }
 
     private void startWrite(Request.Write write, Consumer<Response> responder, Arrival arrival) {

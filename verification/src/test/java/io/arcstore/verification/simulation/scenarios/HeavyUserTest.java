@@ -17,6 +17,7 @@ import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -94,6 +95,23 @@ class HeavyUserTest extends Scenario {
     @Test
     void besidePagesLargePutsWaitOutsideTheLog() {
         assertWritesWaitOutsideTheLog(Mutation.put(PROFILE, "{\"text\":\"" + "x".repeat(1 << 18) + "\"}"));
+    }
+
+    @Test
+    void attemptOnAnOldEpochDoesNotDelayTheNextAttempt() {
+        roots.add(OTHER_ROOT);
+        SimulatedClient writer = createClientOf("n1", "n2", "n3");
+        writer.put(BILLING, OLD_VALUE).awaitValue();
+        holdMessagesTo(writer.getId(), Response.TopologyResult.class);
+        splitBefore(PROFILE);
+        servePages(50);
+
+        Reply<Long> write = writer.put(BILLING, "{\"text\":\"" + "x".repeat(3 << 20) + "\"}");
+        // One charge for this write takes 750 ms.
+        servePages(400);
+
+        assertThat(write.isDone()).isTrue();
+        write.awaitValue();
     }
 
     private void assertWritesWaitOutsideTheLog(Mutation mutation) {
