@@ -24,17 +24,7 @@ class IdempotencyKeyTest {
     private static final int MAX_DEDUPLICATION_ENTRIES = 4;
     private static final int KEY_BUDGET_BYTES = 5000;
 
-    private final SimulatedCluster cluster = SimulatedCluster.start(
-            Environment.create(1, null),
-            ClusterConfig.of(6, 1)
-                    .withOptions(new NodeOptions(
-                            1 << 20,
-                            KEY_BUDGET_BYTES,
-                            2000,
-                            1 << 16,
-                            MAX_DEDUPLICATION_ENTRIES,
-                            TimeUnit.SECONDS.toNanos(10),
-                            MemberTree.DEFAULT_FAN_OUT)));
+    private SimulatedCluster cluster = startCluster(MAX_DEDUPLICATION_ENTRIES);
     private final SimulatedClient client = cluster.createClient();
 
     @Test
@@ -104,6 +94,8 @@ class IdempotencyKeyTest {
     /** A failed condition ends a group. Its later writes are proposed again, after the earlier ones have taken the last keys. */
     @Test
     void crossArcWriteThatWasProposedIsNotRefusedForItsKey() {
+        // With fewer results than concurrent writes, an eviction would make an outcome unknown by design.
+        cluster = startCluster(/* maxDeduplicationEntries= */ 16);
         splitAt("sellers/1/orders/50");
         // The budget holds 50 keys.
         IntStream.range(0, 48).forEach(index -> writeBatch("earlier" + index, "1"));
@@ -117,6 +109,20 @@ class IdempotencyKeyTest {
 
         assertThat(results.stream().map(this::awaitResult)).doesNotContain(ErrorCode.OUTCOME_UNKNOWN);
         assertThat(writeBatch("later", "1")).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    private static SimulatedCluster startCluster(int maxDeduplicationEntries) {
+        return SimulatedCluster.start(
+                Environment.create(1, null),
+                ClusterConfig.of(6, 1)
+                        .withOptions(new NodeOptions(
+                                1 << 20,
+                                KEY_BUDGET_BYTES,
+                                2000,
+                                1 << 16,
+                                maxDeduplicationEntries,
+                                TimeUnit.SECONDS.toNanos(10),
+                                MemberTree.DEFAULT_FAN_OUT)));
     }
 
     private void splitAt(String coordinate) {
