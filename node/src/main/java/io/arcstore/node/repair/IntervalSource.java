@@ -61,7 +61,7 @@ final class IntervalSource {
                     placement == null
                                     || replicas.isOccupiedByOther(placement.arc())
                                     || (replica != null && replica.findOccupiedArc() != null)
-                            ? createRefusal(request, "awaits a split or a snapshot of")
+                            ? createLagRefusal(request, "awaits a split or a snapshot of")
                             : createEmptyContents());
             return;
         }
@@ -84,13 +84,13 @@ final class IntervalSource {
     private void answerRequest(ArcReplica replica, ReadIntervals request, Consumer<Response> responder) {
         ArcStateMachine machine = replica.findMachine();
         if (machine == null || machine.getDamage().isRebuilding()) {
-            responder.accept(createRefusal(request, "is replacing its replica of"));
+            responder.accept(createLagRefusal(request, "is replacing its replica of"));
         } else if (request.includesState()) {
             responder.accept(createRefusal(request, "sends only whole snapshots of"));
         } else if (!canServe(replica, request)) {
             boolean needsSnapshot = snapshotReceiver.isReceiving(request.arcId())
                     || (machine.getDamage().isSuspended() && (replica.isOverloaded() || replica.isOverEntryBudget()));
-            responder.accept(needsSnapshot ? createEmptyContents() : createRefusal(request, "is behind in"));
+            responder.accept(needsSnapshot ? createEmptyContents() : createLagRefusal(request, "is behind in"));
         } else if (readCount >= MAX_CONCURRENT_READS && !request.intervals().isEmpty()) {
             responder.accept(createRefusal(request, "is serving other repairs than that of"));
         } else {
@@ -137,9 +137,21 @@ final class IntervalSource {
                         });
     }
 
+    /** Returns whether the source has refused because it lacks entries, which only the leader of the arc can supply. */
+    static boolean isLagRefusal(Response response) {
+        return response instanceof Response.ErrorResponse error && error.code() == ErrorCode.STALE_EPOCH;
+    }
+
+    private Response createLagRefusal(ReadIntervals request, String reason) {
+        return createRefusal(ErrorCode.STALE_EPOCH, request, reason);
+    }
+
     private Response createRefusal(ReadIntervals request, String reason) {
-        return Response.ErrorResponse.of(
-                ErrorCode.UNAVAILABLE, "node " + context.nodeId() + " " + reason + " arc " + request.arcId());
+        return createRefusal(ErrorCode.UNAVAILABLE, request, reason);
+    }
+
+    private Response createRefusal(ErrorCode code, ReadIntervals request, String reason) {
+        return Response.ErrorResponse.of(code, "node " + context.nodeId() + " " + reason + " arc " + request.arcId());
     }
 
     static Response createEmptyContents() {

@@ -59,18 +59,20 @@ final class OwnerCalls {
         callSources(replica, createRead(state, intervals), _ -> false, callback);
     }
 
-    /** A former owner refuses because it is behind, but it gets no more entries. Waiting for it would block every salvage. */
+    /**
+     * A former owner that is behind gets no more entries, so waiting for it would block every salvage. One that is silent or busy
+     * may have the only intact copy.
+     */
     private void callSources(
             ArcReplica replica,
             Request read,
             Predicate<Response> isSufficient,
             Consumer<Map<String, Response>> callback) {
         callNodes(listPeerIds(replica), read, TIMEOUT_NANOS, isSufficient, responses -> {
-            responses.replaceAll((peerId, response) -> response instanceof Response.ErrorResponse
-                            && peers.getState(peerId).isReachable()
-                            && isFormerOwner(replica, peerId)
-                    ? IntervalSource.createEmptyContents()
-                    : response);
+            responses.replaceAll(
+                    (peerId, response) -> IntervalSource.isLagRefusal(response) && isFormerOwner(replica, peerId)
+                            ? IntervalSource.createEmptyContents()
+                            : response);
             callback.accept(responses);
         });
     }

@@ -277,6 +277,24 @@ class DamageTest extends Scenario {
         deleteLostOrders();
     }
 
+    @Test
+    void salvageWaitsForACurrentFormerOwnerWhoseReadsTimeOut() {
+        List<String> targetOwners = moveArcWithoutController();
+        MessageHold reads = holdMessages(
+                envelope -> envelope.receiverId().equals("n3") && hasCall(envelope, RepairRequest.ReadIntervals.class));
+        targetOwners.forEach(nodeId -> damageOrders(nodeId, 3, 6));
+        targetOwners.forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
+        cluster.runFor(12 * SECOND);
+
+        operator.callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true))
+                .awaitCompletion();
+        cluster.runFor(20 * SECOND);
+        reads.release();
+        cluster.runFor(10 * SECOND);
+
+        assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
+    }
+
     /** The leader logs a patch of three documents as it is, so every replica reads them. */
     @ParameterizedTest
     @ValueSource(strings = {"n1", "n2"})
