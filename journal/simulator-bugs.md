@@ -128,6 +128,12 @@ After the fix for 57320, 3 of seeds 1 to 100,000 failed, and 1 of the next 40,00
 | 109479 | A keyed cross-arc write was proposed in a group that ended at another write's failed condition. Meanwhile the arc ran out of memory for keys, and a refusal after a proposal is an unknown outcome. Fixed: a write that was proposed, and a retry that may have been, need no room for their key. |
 | 98587 | An idle leader notices a paused peer up to 3.4 s late, but `MinorityOutage` allows 2 s before it reboots another owner. The arc then waits for the paused one. Since fixed: the 10 s until a demotion count from the last frame, and a follower that loses a peer wakes its leader. |
 
+Four of 100,096 seeds failed on a587be5. Two of them concern repair and liveness:
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 89514 | **`DATA_DAMAGED` although an owner was intact.** Three owners were damaged. A fourth lagged, and delayed its reply to the leader by 1 s. Meanwhile one of the three became intact, but the leader concluded a loss from that owner's old reply. | Before it concludes a loss, a replica asks the damaged owners again. |
+
 ## How sensitive the seeds are
 
 Each planted bug was also run against seeds 1 to 1,000. The table has the first seed that failed.

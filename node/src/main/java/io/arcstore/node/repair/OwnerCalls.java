@@ -48,15 +48,34 @@ final class OwnerCalls {
         return response instanceof IntervalContents contents && contents.isReplicaIntact();
     }
 
-    /** Collects responses until one comes from an intact replica that has reached {@code state}, or all other owners have answered. */
+    /**
+     * Collects responses until one comes from an intact replica that has reached {@code state}, or all other owners have answered.
+     * If the responses would prove a loss, the damaged replicas are asked again: a lagging owner delays its response, and
+     * meanwhile a write or a snapshot can repair one that has already answered.
+     */
     void findIntactOwner(ArcReplica replica, ArcState state, Consumer<Map<String, Response>> callback) {
-        callSources(replica, createRead(state, List.of()), OwnerCalls::isIntact, callback);
+        Request read = createRead(state, List.of());
+        callSources(replica, listPeerIds(replica), read, OwnerCalls::isIntact, responses -> {
+            boolean indicatesLoss = responses.values().stream()
+                    .allMatch(response -> response instanceof IntervalContents && !isIntact(response));
+            List<String> damagedIds = responses.keySet().stream()
+                    .filter(peerId -> indicatesLoss && hasCurrentReplica(responses.get(peerId)))
+                    .toList();
+            callSources(replica, damagedIds, read, OwnerCalls::isIntact, laterResponses -> {
+                responses.putAll(laterResponses);
+                callback.accept(responses);
+            });
+        });
+    }
+
+    private static boolean hasCurrentReplica(@Nullable Response response) {
+        return response instanceof IntervalContents contents && contents.appliedIndex() > 0;
     }
 
     /** Asks the other owners for the {@link IntervalContents} of {@code intervals} at the index of {@code state}. */
     void readIntervals(
             ArcReplica replica, ArcState state, List<Interval> intervals, Consumer<Map<String, Response>> callback) {
-        callSources(replica, createRead(state, intervals), _ -> false, callback);
+        callSources(replica, listPeerIds(replica), createRead(state, intervals), _ -> false, callback);
     }
 
     /**
@@ -65,10 +84,11 @@ final class OwnerCalls {
      */
     private void callSources(
             ArcReplica replica,
+            List<String> peerIds,
             Request read,
             Predicate<Response> isSufficient,
             Consumer<Map<String, Response>> callback) {
-        callNodes(listPeerIds(replica), read, TIMEOUT_NANOS, isSufficient, responses -> {
+        callNodes(peerIds, read, TIMEOUT_NANOS, isSufficient, responses -> {
             responses.replaceAll(
                     (peerId, response) -> IntervalSource.isLagRefusal(response) && isFormerOwner(replica, peerId)
                             ? IntervalSource.createEmptyContents()

@@ -234,6 +234,31 @@ class DamageTest extends Scenario {
     }
 
     @Test
+    void ownerThatBecomesIntactBeforeTheLastReplyPreventsAReportedLoss() {
+        MessageHold replies = holdMessages(envelope -> envelope.senderId().equals("n3")
+                && envelope.receiverId().equals("n1")
+                && envelope.message() instanceof PeerMessage.CallReply reply
+                && reply.response() instanceof RepairResponse.IntervalContents);
+        getStore("n2")
+                .injectDamage(0, new Interval(getPosition(0), getPosition(0).getSuccessor()));
+        damageOrders("n3", 3, 5);
+        damageOrders("n1", 3, 5);
+        OWNERS.reversed().forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
+        awaitHeldMessage(replies);
+        client.put(getOrder(0), NEW_VALUE).awaitValue();
+        cluster.waitUntil(
+                "the put has repaired n2",
+                () -> inspector.findReplica("n2", ARC_ID).getIntegrity() == Integrity.INTACT);
+
+        replies.release();
+
+        cluster.waitUntil(
+                "n1 is rebuilt or reports a loss",
+                () -> inspector.findReplica("n1", ARC_ID).getIntegrity() != Integrity.DAMAGED);
+        assertThat(inspector.findReplica("n1", ARC_ID).getIntegrity()).isEqualTo(Integrity.INTACT);
+    }
+
+    @Test
     void lossIsAcceptedWithoutARemovedOwnerThatStaysUnreachable() {
         cluster.getNode("n3").kill();
         damageOrders("n1", 20, 30);
