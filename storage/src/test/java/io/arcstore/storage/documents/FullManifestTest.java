@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.arcstore.storage.common.DurableFiles;
+import io.arcstore.storage.space.BallastFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
 
 /** The disk has space for the table of a flush, but not for its record in the manifest. */
@@ -46,12 +50,7 @@ class FullManifestTest {
 
     /** Flushes with one free page for the table of each column family, until the manifest needs a page too. */
     private void failManifestWrite(ModelledStore store, RocksDatabase database) throws IOException, RocksDBException {
-        database.rocks()
-                .setOptions(
-                        database.documents(),
-                        MutableColumnFamilyOptions.builder()
-                                .setDisableAutoCompactions(true)
-                                .build());
+        database.suspendCompactions();
         for (int child = 0; ; child++) {
             store.writeChanges(List.of(store.createPut(0, ModelledStore.encodeChild(0, child), 10)));
             fillAllButPages(2);
@@ -63,16 +62,42 @@ class FullManifestTest {
         }
     }
 
+    /** Afterwards the store cannot free more: it has no ballast, and a hard link keeps the pages of each table and copy. */
     private void fillAllButPages(int pageCount) throws IOException {
+        Path ballast = directory.resolve(BallastFile.NAME);
         try (RandomAccessFile filler =
                 new RandomAccessFile(directory.resolve("filler").toFile(), "rw")) {
-            assertThatIOException().isThrownBy(() -> {
-                while (true) {
-                    filler.write(new byte[PAGE_BYTES]);
-                }
-            });
+            do {
+                Files.deleteIfExists(ballast);
+                assertThatIOException().isThrownBy(() -> {
+                    while (true) {
+                        filler.write(new byte[PAGE_BYTES]);
+                    }
+                });
+            } while (linkNewFiles()
+                    || ballast.toFile().length() > 0
+                    || directory.toFile().getUsableSpace() > 0);
             filler.setLength(filler.length() - (long) pageCount * PAGE_BYTES);
         }
+    }
+
+    /** Links each table and copy that has no link yet, and returns whether there was any. */
+    private boolean linkNewFiles() throws IOException {
+        Path linkDirectory = Files.createDirectories(directory.resolve("links"));
+        List<Path> files = new ArrayList<>(DurableFiles.listFiles(directory, "*.sst"));
+        files.addAll(DurableFiles.listFiles(directory.resolve("copies"), "*"));
+        boolean hasNewFile = false;
+        for (Path file : files) {
+            try {
+                Files.createLink(linkDirectory.resolve(String.valueOf(Files.getAttribute(file, "unix:ino"))), file);
+                hasNewFile = true;
+            } catch (NoSuchFileException _) {
+                hasNewFile = true;
+            } catch (FileAlreadyExistsException _) {
+                // An earlier call has linked it.
+            }
+        }
+        return hasNewFile;
     }
 
     private static boolean runCommand(String... command) throws IOException, InterruptedException {
