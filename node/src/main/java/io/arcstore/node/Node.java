@@ -405,6 +405,7 @@ public final class Node implements NodeEndpoint {
     }
 
     private void runPeriodicWork() {
+        context.store().setDiskFull(context.log().getDiskSpace().isFull());
         measureDelays();
         sendHeartbeats();
         replicas.runMaintenance();

@@ -61,7 +61,7 @@ final class Applier {
                 && machine.getAppliedIndex() < replica.getRaft().getLog().getCommitIndex()) {
             if (store.isOverCapacity(getStoreShare())) {
                 isWaiting = true;
-                store.runAfterWrites(this::resume);
+                store.awaitCapacity(this::resume);
                 return;
             }
             if (countUnappliedBytes(1) > MAX_RUN_BYTES) {

@@ -64,6 +64,9 @@ public final class BufferedStore {
     /** A read that needs more unwritten changes of one root than this has them written, which helps the next read. */
     private static final int MAX_OVERLAY_CHANGES = 128;
 
+    /** The factor by which the limit of unwritten bytes grows while the disk is full. See {@link #setDiskFull}. */
+    private static final int FULL_DISK_LIMIT_FACTOR = 2;
+
     private final DocumentStore store;
     private final Scheduler scheduler;
     private final RootCache cache;
@@ -77,12 +80,14 @@ public final class BufferedStore {
     private long lastProgressNanos;
     private long lastCacheId;
     private long putBytes;
+    private boolean isDiskFull;
 
     private static final class Batch {
         final long number;
         final List<StoreOperation> operations = new ArrayList<>();
         final List<Runnable> beforeSubmit = new ArrayList<>();
         final List<Runnable> afterWrite = new ArrayList<>();
+        final List<Runnable> capacityWaiters = new ArrayList<>();
         final Long2ObjectOpenHashMap<RootChanges> changesByRootHash = new Long2ObjectOpenHashMap<>();
         final Set<Long> trackedArcIds = new HashSet<>();
         long byteCount;
@@ -91,6 +96,12 @@ public final class BufferedStore {
 
         Batch(long number) {
             this.number = number;
+        }
+
+        void runCapacityWaiters() {
+            List<Runnable> waiters = List.copyOf(capacityWaiters);
+            capacityWaiters.clear();
+            waiters.forEach(Runnable::run);
         }
 
         void collectChanges(long[] rootHashes, List<RootChanges> target) {
@@ -175,7 +186,29 @@ public final class BufferedStore {
 
     /** Returns whether the unwritten bytes exceed {@code shareOfLimit} of their limit, so that the caller should wait. */
     public boolean isOverCapacity(double shareOfLimit) {
-        return unwrittenBytes > shareOfLimit * maxUnwrittenBytes;
+        return unwrittenBytes > shareOfLimit * maxUnwrittenBytes * (isDiskFull ? FULL_DISK_LIMIT_FACTOR : 1);
+    }
+
+    /**
+     * A full disk can block the store indefinitely, usually with the unwritten bytes at their limit. It also ends the admission
+     * of writes that add data. So a higher limit lets the writes that are already in the log, and deletes, be applied and answered.
+     */
+    public void setDiskFull(boolean isFull) {
+        boolean isLimitRaised = isFull && !isDiskFull;
+        isDiskFull = isFull;
+        if (isLimitRaised) {
+            List.copyOf(unwrittenBatches).forEach(Batch::runCapacityWaiters);
+        }
+    }
+
+    /** Like {@link #runAfterWrites}, but runs {@code task} earlier if the limit of unwritten bytes is raised. */
+    public void awaitCapacity(Runnable task) {
+        submit();
+        if (unwrittenBatches.isEmpty()) {
+            task.run();
+        } else {
+            unwrittenBatches.getLast().capacityWaiters.add(task);
+        }
     }
 
     public boolean isStalled() {
@@ -337,6 +370,7 @@ public final class BufferedStore {
             lastProgressNanos = scheduler.getNanos();
             unwrittenBytes -= batch.byteCount;
             batch.afterWrite.forEach(Runnable::run);
+            batch.runCapacityWaiters();
         });
     }
 }

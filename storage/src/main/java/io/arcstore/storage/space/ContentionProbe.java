@@ -21,6 +21,7 @@ final class ContentionProbe {
     private State state = State.UNCONTENDED;
     private long startNanos;
     private long nextStepNanos;
+    private boolean isProbeLost;
 
     private enum State {
         UNCONTENDED,
@@ -36,12 +37,18 @@ final class ContentionProbe {
         return state != State.UNCONTENDED;
     }
 
+    /** Returns whether a probe was taken, and no space has stayed free since. */
+    boolean isProbeLost() {
+        return isProbeLost;
+    }
+
     /** Returns whether the caller must release {@link #PROBE_BYTES} of its {@code releasableBytes} now. */
     boolean recordMeasurement(long freeBytes, long releasableBytes, long nowNanos) {
+        boolean isExhausted = freeBytes < EXHAUSTED_BYTES;
+        isProbeLost &= isExhausted || isContended();
         if (nowNanos - nextStepNanos < 0) {
             return false;
         }
-        boolean isExhausted = freeBytes < EXHAUSTED_BYTES;
         switch (state) {
             case UNCONTENDED -> {
                 if (isExhausted && releasableBytes >= PROBE_BYTES) {
@@ -57,6 +64,7 @@ final class ContentionProbe {
                 enterState(State.UNCONTENDED, nowNanos + MAX_CONTENTION_NANOS);
             }
             case OBSERVING_PROBE -> {
+                isProbeLost = isExhausted;
                 if (isExhausted) {
                     enterState(State.AWAITING_PROBE, nowNanos + PROBE_INTERVAL_NANOS - OBSERVATION_NANOS);
                 } else {

@@ -196,7 +196,8 @@ public final class DataDisk implements AutoCloseable {
         try {
             lastFootprint = storePoller.get();
             DiskBudget budget = measureBudget(lastFootprint);
-            if (budget.lacksSpace(space.isFull())) {
+            // The budget counts the debt of compactions as spare, but that does not return on a contended disk.
+            if (budget.lacksSpace(space.isFull()) || contention.isProbeLost()) {
                 resumeNanos = System.nanoTime() + RESUME_DELAY.toNanos();
             }
             isDebtUrgent = budget.isDebtUrgent();

@@ -33,6 +33,19 @@ class ContentionProbeTest {
     }
 
     @Test
+    void probeCountsAsLostFromItsObservationUntilSpaceStaysFree() {
+        measureUntil(900, true);
+        assertThat(probe.isProbeLost()).isFalse();
+
+        measureUntil(20_000, true);
+        assertThat(probe.isProbeLost()).isTrue();
+
+        freeBytes = PROBE_BYTES;
+        measureUntil(20_010, true);
+        assertThat(probe.isProbeLost()).isFalse();
+    }
+
+    @Test
     void storeIsNotHeldWithoutBallastForAProbe() {
         releasableBytes = PROBE_BYTES - 1;
 

@@ -1,10 +1,13 @@
 package io.arcstore.verification.simulation.scenarios;
 
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.verification.simulation.cluster.Reply;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +28,24 @@ class FullOwnersTest extends Scenario {
         assertThat(awaitErrorCode(cluster.createClient().put(BILLING, NEW_VALUE)))
                 .isEqualTo(ErrorCode.DISK_FULL);
         assertThat(client.awaitJson(PROFILE)).isEqualTo(OLD_VALUE);
+        assertThat(awaitErrorCode(client.delete(PROFILE))).isNull();
+    }
+
+    @Test
+    void admittedWriteAndDeletesAreAnsweredWhileFullDisksBlockTheStores() {
+        OWNERS.forEach(nodeId -> enableUntilHealed(getDisk(nodeId)::setStoreHung));
+        Reply<Long> admittedWrite;
+        do {
+            admittedWrite = client.put(PROFILE, "{\"text\":\"" + "x".repeat(1 << 18) + "\"}");
+            cluster.runFor(100 * MILLISECOND);
+        } while (admittedWrite.findValue() != null);
+        cluster.runFor(SECOND);
+        assertThat(admittedWrite.isDone()).isFalse();
+
+        OWNERS.forEach(nodeId -> enableUntilHealed(cluster.getNode(nodeId)::setDiskFull));
+
+        assertThat(awaitErrorCode(admittedWrite)).isNull();
+        assertThat(awaitErrorCode(client.put(BILLING, NEW_VALUE))).isEqualTo(ErrorCode.DISK_FULL);
         assertThat(awaitErrorCode(client.delete(PROFILE))).isNull();
     }
 }
