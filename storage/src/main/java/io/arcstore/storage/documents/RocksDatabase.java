@@ -52,6 +52,7 @@ import org.rocksdb.WriteOptions;
  */
 public final class RocksDatabase implements AutoCloseable {
     private static final long FAILED_FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long FAILED_FLUSH_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Path directory;
     private final DataDisk disk;
@@ -69,7 +70,6 @@ public final class RocksDatabase implements AutoCloseable {
     /** Keeps an update of the copies from using an older list of files than the previous one. */
     private final Object copyUpdateMonitor = new Object();
 
-    private volatile boolean hasFlushFailed;
     private volatile @Nullable Handles handles;
 
     private record Handles(RocksDB rocks, ColumnFamilyHandle documents, ColumnFamilyHandle metadata) {}
@@ -231,10 +231,10 @@ public final class RocksDatabase implements AutoCloseable {
                 rocks().flush(flushOptions, List.of(documents(), metadata()));
             }
             if (isBlocking) {
-                hasFlushFailed = false;
+                listener.setFlushRequestFailed(false);
             }
         } catch (RocksDBException exception) {
-            hasFlushFailed = true;
+            listener.setFlushRequestFailed(true);
             throw exception;
         } finally {
             getAccessLock().unlock();
@@ -285,11 +285,16 @@ public final class RocksDatabase implements AutoCloseable {
 
     /**
      * After a failed write of its manifest, RocksDB fails each flush request after a second, and recovers only when none is left.
-     * So repeated requests must not queue.
+     * So repeated requests must not queue. A queued request does not count as a running flush, so each new one waits until no
+     * flush has run for {@link #FAILED_FLUSH_BACKOFF_NANOS}.
      */
     private void awaitFailedFlushes() throws RocksDBException {
-        while (hasFlushFailed && isFlushRunning()) {
+        long idleSinceNanos = System.nanoTime();
+        while (listener.hasFlushRequestFailed() && System.nanoTime() - idleSinceNanos < FAILED_FLUSH_BACKOFF_NANOS) {
             LockSupport.parkNanos(FAILED_FLUSH_POLL_NANOS);
+            if (isFlushRunning()) {
+                idleSinceNanos = System.nanoTime();
+            }
         }
     }
 

@@ -39,6 +39,7 @@ final class RocksEventListener extends AbstractEventListener {
     private final AtomicLong finishedTableBytes = new AtomicLong();
     private volatile @Nullable Handler handler;
     private volatile boolean isFlushOutOfSpace;
+    private volatile boolean hasFlushRequestFailed;
 
     /** Its methods run on any thread, and must not block. */
     interface Handler {
@@ -81,6 +82,15 @@ final class RocksEventListener extends AbstractEventListener {
     /** Returns whether the last flush found the disk full. */
     boolean isFlushOutOfSpace() {
         return isFlushOutOfSpace;
+    }
+
+    void setFlushRequestFailed(boolean hasFailed) {
+        hasFlushRequestFailed = hasFailed;
+    }
+
+    /** Returns whether a request for a flush has failed, and no flush has completed since. */
+    boolean hasFlushRequestFailed() {
+        return hasFlushRequestFailed;
     }
 
     /** Returns what flushes and compactions have written to tables, including unfinished ones. */
@@ -128,6 +138,7 @@ final class RocksEventListener extends AbstractEventListener {
     @Override
     public void onFlushCompleted(RocksDB rocks, FlushJobInfo job) {
         isFlushOutOfSpace = false;
+        hasFlushRequestFailed = false;
         reportFilesChanged();
     }
 
