@@ -86,7 +86,31 @@ if the deletes and 20 new roots took more than 30 or 40 s. Parity files and the 
 Only the last step shows a gain at these sample sizes; the others remove causes that were each seen in the logs of a stuck run. We first tried to infer contention from
 free space that vanished without the store having written it. The node's own log then looked like the other program, and kept the node throttled for good.
 
-**Open:** if an admitted write stays blocked, the test's filler never stops, and any ballast ends. With 5 s of extra filling, 1 of 7 runs were stuck that way.
+### An admitted write that was never answered
+
+The test still failed, with `OUTCOME_UNKNOWN` after 60 s. A thread dump showed the chain. The flush lost every release to the filler, so the store's writer waited for a memtable.
+The node's unwritten changes were at their limit, as is usual under a load that outruns the store, so it applied no entry. The last admitted write was committed but got no answer,
+and the `DISK_FULL` for its retry proved nothing about the first attempt. The filler therefore never stopped, and drained the ballast.
+
+| Option | Result |
+|---|---|
+| Hand the released space to the flush | Not built: RocksDB truncates a table file when it opens it, so any handover is a race. |
+| More memtables while a flush lacks space | Not built: on a large disk they already take their share of the memory, and after a failed write of the manifest RocksDB refuses writes anyway. |
+| **Twice the limit of unwritten changes while the disk is full** | It costs 1/32 of the heap, at a time when no write that adds data is admitted. A node also counts as full once it has lost a probe, because the debt of paused compactions is not spare. |
+
+The steps of the test, 8 or 9 copies on 10 cores of a machine with a load average of 50 to 140, failed in 3 of 54 runs before and in 0 of 81 after. With 5 s of extra filling, 0 of 20 failed after.
+The two parts were not measured separately. `FullOwnersTest` has the chain in the simulator.
+
+**Open:** admitted writes beyond the doubled limit, which many writers or batches of several megabytes can reach, still wait until a flush succeeds.
+
+### Recovery after a failed write of the manifest
+
+`FullManifestTest` expects three flushes to fail on a full disk, and one succeeded in 12 of 29 runs under load. The store was right: it had released 1 to 2 MiB of ballast, and recovered.
+With the ballast deleted, 1 of 36 runs still failed, presumably because the store deleted files. The test now also suspends all compactions and keeps hard links to the files, and failed in 0 of 100 runs.
+Its assertions are unchanged, and without `awaitFailedFlushes` it times out in 3 of 3 runs, as the old one did.
+
+Those runs showed that the flush after the deletion of the filler took up to 52 s, and over 30 s in 3 of 30 runs. We suspected requests that were queued but not yet running, which cost a second each.
+A request after a failure now waits until no flush has run for 1 s. That flush then took at most 6 s in 60 runs.
 
 ## A load that outran its compactions
 
