@@ -98,7 +98,7 @@ and the `DISK_FULL` for its retry proved nothing about the first attempt. The fi
 | More memtables while a flush lacks space | Not built: on a large disk they already take their share of the memory, and after a failed write of the manifest RocksDB refuses writes anyway. |
 | **Twice the limit of unwritten changes while the disk is full** | It costs 1/32 of the heap, at a time when no write that adds data is admitted. A node also counts as full once it has lost a probe, because the debt of paused compactions is not spare. |
 
-The steps of the test, 8 or 9 copies on 10 cores of a machine with a load average of 50 to 140, failed in 3 of 54 runs before and in 0 of 81 after. With 5 s of extra filling, 0 of 20 failed after.
+The steps of the test, 8 or 9 copies on 10 cores of a machine with a load average of 50 to 140, failed in 3 of 54 runs before and in 0 of 81 after, and in 0 of 124 with the backoff below. With 5 s of extra filling, 0 of 20 failed after.
 The two parts were not measured separately. `FullOwnersTest` has the chain in the simulator.
 
 **Open:** admitted writes beyond the doubled limit, which many writers or batches of several megabytes can reach, still wait until a flush succeeds.
