@@ -121,6 +121,23 @@ class DestructiveRequestsIT {
         cluster.run("patch", ORDER, json).requireFailure(1, "INVALID_DOCUMENT", "not a JSON object");
     }
 
+    /** Only the patch {@code 0}, directly before a put or delete of its coordinate, is the gateway's existence test. */
+    @Test
+    void patchThatOnlyResemblesTheExistenceTestIsRefused() {
+        Operation existenceTest = Operation.patch(ORDER, "0".getBytes(UTF_8));
+        byte[] json = "{}".getBytes(UTF_8);
+        for (List<Operation> batch : List.of(
+                List.of(existenceTest),
+                List.of(existenceTest, Operation.patch(ORDER, json)),
+                List.of(existenceTest, Operation.put(ORDER + "/item", json)),
+                List.of(Operation.put(ORDER, json), existenceTest),
+                List.of(Operation.patch(ORDER, "1".getBytes(UTF_8)), Operation.put(ORDER, json)),
+                List.of(Operation.patch(ORDER, "[]".getBytes(UTF_8)), Operation.delete(ORDER)))) {
+            assertThatThrownBy(() -> client.batch(batch))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_DOCUMENT);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"GET", "PUT", "PATCH", "DELETE"})
     void encodedIdDoesNotReachAnotherDocument(String method) {
