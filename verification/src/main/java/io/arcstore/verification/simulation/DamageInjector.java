@@ -14,6 +14,7 @@ import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.raft.Membership;
 import io.arcstore.storage.api.StoreOperation.MarkDamaged;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
@@ -129,6 +130,17 @@ final class DamageInjector {
                                 >= replica.getRaft().getLog().getBaseIndex());
     }
 
+    /** An owner that is down may be current, so a request must get {@code UNAVAILABLE} while another one is merely behind. */
+    private boolean mayReportDamage(ArcReplica replica) {
+        boolean isOnlyReplica = cluster.getNodeIds().stream()
+                .map(nodeId -> cluster.getInspector().findReplica(nodeId, replica.getArcId()))
+                .noneMatch(other -> other != null && !other.equals(replica) && other.findMachine() != null);
+        Membership membership = replica.getRaft().getLog().getMembership();
+        boolean areOwnersRunning = membership != null
+                && membership.getNodeIds().stream().map(cluster::getNode).allMatch(SimulatedNode::isRunning);
+        return isOnlyReplica || (areOwnersRunning && isOnlyCurrentReplica(replica));
+    }
+
     /** A peer that is behind counts only until {@code replica} has found that it cannot be rebuilt. */
     private boolean hasIntactPeer(ArcReplica replica) {
         long minIndex = replica.getIntegrity() == Integrity.UNREPAIRABLE
@@ -144,7 +156,7 @@ final class DamageInjector {
         hasStoppedAnArc = cluster.getNodeIds().stream()
                 .flatMap(nodeId -> cluster.getInspector().listReplicas(nodeId).stream())
                 .filter(replica -> replica.getIntegrity() != Integrity.INTACT)
-                .anyMatch(replica -> isLimitedToMinority ? isOnlyCurrentReplica(replica) : !hasIntactPeer(replica));
+                .anyMatch(replica -> isLimitedToMinority ? mayReportDamage(replica) : !hasIntactPeer(replica));
         if (!hasStoppedAnArc) {
             cluster.getEnvironment().events().schedule(POLL_INTERVAL_NANOS, this::pollStoppedArcs);
         }
