@@ -249,6 +249,7 @@ final class NettyClient implements ArcstoreClient {
 
     private <T> CompletableFuture<T> submitCall(ClientLoop loop, BiConsumer<Router, AdmittedCall<T>> starter) {
         AdmittedCall<T> call = new AdmittedCall<>(new CompletableFuture<>(), loop.getRouter(), starter);
+        CodecPreloader.countCall();
         int callCount = inFlightCount.incrementAndGet();
         if (callCount > options.maxInFlightRequests()) {
             call.setFailure(new ArcstoreException(

@@ -4,6 +4,7 @@ import io.arcstore.cli.security.NodeCredentialFiles;
 import io.arcstore.client.Addresses;
 import io.arcstore.client.options.TokenOptions;
 import io.arcstore.model.Member;
+import io.arcstore.server.CodePreloader;
 import io.arcstore.server.NodeRunner;
 import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.security.NodeCredentials;
@@ -28,6 +29,9 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class NodeRunCommand implements Callable<Integer> {
     private static final long STOP_TIMEOUT_SECONDS = 20;
+
+    /** A smaller node has no native memory to spare for code that it may never run. */
+    private static final long MIN_PRELOAD_HEAP_BYTES = 1 << 30;
 
     @Option(
             names = "--id",
@@ -108,7 +112,8 @@ public final class NodeRunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        NodeRunner runner = new NodeRunner(createConfiguration());
+        NodeConfiguration configuration = createConfiguration();
+        NodeRunner runner = new NodeRunner(configuration);
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             runner.requestStop();
@@ -118,6 +123,9 @@ public final class NodeRunCommand implements Callable<Integer> {
                             .join());
         }));
         try {
+            if (!isHeapLazy && configuration.heapBytes() >= MIN_PRELOAD_HEAP_BYTES) {
+                CodePreloader.preloadNodeCode();
+            }
             runner.runNode();
             exitCode.complete(ExitCode.OK);
         } finally {

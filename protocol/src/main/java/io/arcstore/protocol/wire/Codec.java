@@ -129,6 +129,11 @@ public final class Codec<T> {
         return value;
     }
 
+    /** Derives the codec of every reachable type now. On first use, each would take milliseconds of the caller's thread. */
+    public void deriveAll() {
+        var unused = new Schema(root.get());
+    }
+
     /** Describes every reachable type on one line each, sorted. Equal descriptions mean equal formats. */
     public String describeSchema() {
         return new Schema(root.get()).toString();
