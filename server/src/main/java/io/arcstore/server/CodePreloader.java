@@ -9,16 +9,11 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.ClassEntry;
-import java.lang.classfile.constantpool.InvokeDynamicEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDesc;
-import java.lang.constant.DynamicCallSiteDesc;
-import java.lang.invoke.MethodHandles;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -51,13 +46,13 @@ public final class CodePreloader {
                     "Preloaded {} classes in {} ms",
                     preloader.getLoadedClasses().size(),
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        } catch (Throwable failure) {
+        } catch (IOException | ClassNotFoundException | RuntimeException | LinkageError failure) {
             LOGGER.warn("Preloading failed, so the remaining code is loaded on first use", failure);
         }
     }
 
     /** Initializes the product's classes that {@code root} can reach, and loads the library classes that those refer to. */
-    void preloadReachableCode(Class<?> root) throws Throwable {
+    void preloadReachableCode(Class<?> root) throws IOException, ClassNotFoundException {
         addClass(root);
         while (!unvisitedClasses.isEmpty()) {
             visitClass(unvisitedClasses.remove());
@@ -79,18 +74,14 @@ public final class CodePreloader {
         }
     }
 
-    private void visitClass(Class<?> type) throws Throwable {
-        MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
-        lookup.ensureInitialized(type);
+    private void visitClass(Class<?> type) throws IOException, ClassNotFoundException {
+        Class.forName(type.getName(), true, type.getClassLoader());
         ClassModel classFile = parseClassFile(type);
         boolean usesCodec = false;
         for (PoolEntry entry : classFile.constantPool()) {
             if (entry instanceof ClassEntry reference && !reference.asSymbol().isArray()) {
                 addClass(loadClass(reference.asSymbol()));
                 usesCodec |= reference.asSymbol().equals(CODEC_CLASS);
-            } else if (entry instanceof InvokeDynamicEntry callSite
-                    && !callSite.name().equalsString("toString")) {
-                linkCopy(callSite.asSymbol(), lookup);
             }
         }
         if (usesCodec) {
@@ -98,17 +89,6 @@ public final class CodePreloader {
                 collectCodecTypes(method.code().map(CodeModel::elementList).orElse(List.of()));
             }
         }
-    }
-
-    /** Only executing a call site links it. Linking a copy generates the method handle classes that both share. */
-    private static void linkCopy(DynamicCallSiteDesc callSite, MethodHandles.Lookup lookup) throws Throwable {
-        // DynamicCallSiteDesc.resolveCallSiteDesc would pass the arguments unresolved.
-        List<Object> arguments = new ArrayList<>(List.of(
-                lookup, callSite.invocationName(), callSite.invocationType().resolveConstantDesc(lookup)));
-        for (ConstantDesc argument : callSite.bootstrapArgs()) {
-            arguments.add(argument.resolveConstantDesc(lookup));
-        }
-        callSite.bootstrapMethod().resolveConstantDesc(lookup).invokeWithArguments(arguments);
     }
 
     /** Adds the type of each {@code Codec.of(Type.class)} in {@code code}. */

@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.rocksdb.SstFileWriter;
 
 class CodePreloaderTest {
-    /** A node only logs a failure, so this test is what reports a class or call site that cannot be preloaded. */
+    /** A node only logs a failure, so this test is what reports a class that cannot be preloaded. */
     @Test
-    void preloadsTheRarePathsOfANode() throws Throwable {
+    void preloadsTheRarePathsOfANode() throws Exception {
         CodePreloader preloader = new CodePreloader();
 
         preloader.preloadReachableCode(NodeRunner.class);
