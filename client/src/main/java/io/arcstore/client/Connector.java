@@ -3,12 +3,15 @@ package io.arcstore.client;
 import io.arcstore.protocol.wire.Frames;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,25 @@ final class Connector implements AutoCloseable {
     private record Target(
             InetSocketAddress remote, @Nullable SslContext context) {}
 
+    /** Creates the TLS engine only for a connected socket, because a node that is down refuses 20 attempts per second. */
+    private static final class TlsStarter extends ChannelInboundHandlerAdapter {
+        private final SslContext tlsContext;
+        private final InetSocketAddress remote;
+
+        TlsStarter(SslContext tlsContext, InetSocketAddress remote) {
+            this.tlsContext = tlsContext;
+            this.remote = remote;
+        }
+
+        /** A {@link NodeConnection} writes nothing before it receives this event. */
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            SslHandler handler = tlsContext.newHandler(context.alloc(), remote.getHostString(), remote.getPort());
+            context.pipeline().replace(this, null, handler);
+            context.fireChannelActive();
+        }
+    }
+
     Connector(ClientOptions options) {
         this.tls = options.caFile() == null ? null : new ClientTls(options.caFile());
     }
@@ -60,10 +82,8 @@ final class Connector implements AutoCloseable {
     }
 
     private static void buildPipeline(SocketChannel channel, Target target, NodeConnection connection) {
-        InetSocketAddress remote = target.remote();
         if (target.context() != null) {
-            channel.pipeline()
-                    .addLast(target.context().newHandler(channel.alloc(), remote.getHostString(), remote.getPort()));
+            channel.pipeline().addLast(new TlsStarter(target.context(), target.remote()));
         }
         int lengthBytes = Frames.LENGTH_BYTES;
         channel.pipeline()
