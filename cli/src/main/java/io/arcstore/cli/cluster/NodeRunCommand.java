@@ -91,13 +91,12 @@ public final class NodeRunCommand implements Callable<Integer> {
     private @Nullable String memory;
 
     /**
-     * Read by the launcher. It saves about a second per GiB at the start, and memory while idle. It is off because a growing
-     * heap stalls the event loop; turn it on for development. See journal/garbage-collector.md.
+     * Read by the launcher too. It saves about a second per GiB and the preloading of code at the start, and memory while idle.
+     * It is off because a growing heap stalls the event loop; turn it on for development. See journal/garbage-collector.md.
      */
     @Option(
             names = "--lazy-heap",
-            description = "Allocates the heap of --memory on demand, not at the start. Its growth delays requests.")
-    @SuppressWarnings("UnusedVariable")
+            description = "Allocates the heap and loads code on demand, not at the start. Both delay requests.")
     private boolean isHeapLazy;
 
     @Option(
