@@ -206,7 +206,9 @@ final class Dispatcher {
         if (isClosed) {
             call.onAbort("before the client was closed");
         } else if (nowNanos >= call.deadlineNanos) {
-            call.onAbort("within " + TimeUnit.NANOSECONDS.toMillis(call.getTimeoutNanos()) + " ms");
+            // A step that starts after the deadline of its operation has a remaining timeout of 0 or less.
+            long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(call.getTimeoutNanos());
+            call.onAbort(timeoutMillis > 0 ? "within " + timeoutMillis + " ms" : "before the timeout expired");
         } else {
             long wakeNanos = Math.min(call.advance(nowNanos), call.deadlineNanos);
             if (!call.isFinished) {

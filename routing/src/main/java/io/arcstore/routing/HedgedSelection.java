@@ -61,7 +61,8 @@ final class HedgedSelection extends OwnerSelection {
             return nowNanos + getBackoffNanos(call, nowNanos);
         }
         Attempt newest = call.getNewestAttempt();
-        return newest.getNextCheckNanos(getDelayNanos(newest.peer), nowNanos);
+        long checkNanos = newest.getNextCheckNanos(getDelayNanos(newest.peer), nowNanos);
+        return newest.isLate() ? Math.max(checkNanos, nowNanos + getQueueDelayNanos(newest.peer)) : checkNanos;
     }
 
     @Override

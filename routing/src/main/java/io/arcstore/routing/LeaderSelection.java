@@ -43,7 +43,7 @@ final class LeaderSelection extends OwnerSelection {
             if (silenceNanos >= PING_SILENCE_NANOS) {
                 context.monitor().ping(pending.peer, nowNanos);
             }
-            long minDelayNanos = call.getMinHedgeDelayNanos(route);
+            long minDelayNanos = Math.max(call.getMinHedgeDelayNanos(route), getQueueDelayNanos(pending.peer));
             if (silenceNanos < Math.max(POLL_SILENCE_NANOS, minDelayNanos)) {
                 long pollAgeNanos =
                         Math.max(RESPONSIVE_LEADER_POLL_NANOS, MIN_DELAYS_UNTIL_RESPONSIVE_POLL * minDelayNanos);
@@ -58,7 +58,8 @@ final class LeaderSelection extends OwnerSelection {
 
     @Override
     long getWakeNanos(Call call, long nowNanos) {
-        return nowNanos + getBackoffNanos(call, nowNanos);
+        long queueDelayNanos = call.pendingAttempts.isEmpty() ? 0 : getQueueDelayNanos(call.getNewestAttempt().peer);
+        return nowNanos + Math.max(getBackoffNanos(call, nowNanos), queueDelayNanos);
     }
 
     @Override
@@ -70,10 +71,16 @@ final class LeaderSelection extends OwnerSelection {
 
     private Peer selectFirstPeer(Call call, Route route, Peer leader, long nowNanos) {
         isFirstAttempt = false;
+        if (leader.queue.isTooLong(call.getTimeoutNanos(), nowNanos)) {
+            // The call is then refused. Only a first attempt can be, so a redirect by another owner would bypass that
+            // limit.
+            return leader;
+        }
         for (Peer peer : context.table().getCandidates(route)) {
             if (peer.isConnected()
                     && OwnerRanking.isClearlySlower(leader, peer, nowNanos)
                     && route.arc.owners().contains(peer.nodeId)
+                    && peer.queue.isShort()
                     && isEligible(call, peer, nowNanos)) {
                 return peer;
             }

@@ -29,6 +29,14 @@ abstract class OwnerSelection {
     /** Updates the hints after a result. */
     abstract void onResult(Attempt attempt, Response response, Route route, long nowNanos);
 
+    /**
+     * Returns the hedge delay if {@code peer} has a long queue, and otherwise 0. That delay is long only if most answers are
+     * late, and then frequent checks and polls would only add load. See journal/client-overload.md.
+     */
+    final long getQueueDelayNanos(Peer peer) {
+        return peer.queue.isShort() ? 0 : context.hedgePolicy().getDelayNanos();
+    }
+
     /** Excludes {@code peer} until the call has backed off. */
     final void onRefusal(Call call, Peer peer, long nowNanos) {
         refusingPeers = Stream.concat(refusingPeers.stream(), Stream.of(peer))
@@ -42,7 +50,10 @@ abstract class OwnerSelection {
         refusingPeers = List.of();
     }
 
-    /** Returns whether {@code peer} may get an attempt. A pending one counts as lost after a third of the timeout. */
+    /**
+     * Returns whether {@code peer} may get an attempt. A pending one counts as lost after a third of the timeout, or after two
+     * thirds in a long queue, which admits a wait of half the timeout.
+     */
     final boolean isEligible(Call call, Peer peer, long nowNanos) {
         context.monitor().pingIfUnhealthy(peer, nowNanos);
         if (nowNanos >= refusalsEndNanos) {
@@ -51,7 +62,8 @@ abstract class OwnerSelection {
         Attempt pending = call.findPendingAttempt(peer);
         return !peer.isDown()
                 && !refusingPeers.contains(peer)
-                && (pending == null || nowNanos - pending.sentNanos >= (call.deadlineNanos - call.startNanos) / 3);
+                && (pending == null
+                        || nowNanos - pending.sentNanos >= call.getTimeoutNanos() * (peer.queue.isShort() ? 1 : 2) / 3);
     }
 
     static long getBackoffNanos(Call call, long nowNanos) {

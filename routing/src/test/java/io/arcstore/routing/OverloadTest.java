@@ -3,6 +3,7 @@ package io.arcstore.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.RouterFixture.Sent;
 import java.util.EnumSet;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open-loop reads against three nodes, each of which answers one request per millisecond, in arrival order. */
+/** Open-loop calls against three nodes, each of which answers one request per millisecond, in arrival order. */
 class OverloadTest {
     private static final long SERVICE_NANOS = 1_000_000;
     private static final int CAPACITY_PER_MILLI = 3;
@@ -23,6 +24,8 @@ class OverloadTest {
     private final Map<String, Long> busyUntilNanos = new HashMap<>();
     private final Set<ErrorCode> errorCodes = EnumSet.noneOf(ErrorCode.class);
     private int successCount;
+    private int writeSuccessCount;
+    private int misdirectedWriteCount;
     private int nodeRefusalCount;
     private long serviceNanos = SERVICE_NANOS;
     private long maxWaitNanos = Long.MAX_VALUE;
@@ -50,6 +53,46 @@ class OverloadTest {
 
         assertThat(successCount).isGreaterThan(4000 * CAPACITY_PER_MILLI * 9 / 10);
         assertThat(nodeRefusalCount).isBetween(1, successCount / 10);
+    }
+
+    @Test
+    void writesAreNotCopiedToOtherOwnersWhileAllAnswersAreLate() {
+        offerLoad(2 * CAPACITY_PER_MILLI, 8000);
+        for (int index = 0; index < 400; index++) {
+            startWrite();
+            offerLoad(2 * CAPACITY_PER_MILLI, 10);
+        }
+
+        assertThat(writeSuccessCount).isGreaterThan(100);
+        assertThat(misdirectedWriteCount).isZero();
+    }
+
+    @Test
+    void anIdleOwnerDoesNotRedirectTheExcessWritesToAnOverloadedLeader() {
+        fixture.slowNodes.add("n1");
+        fixture.startRead("users/1", Subring.ofDocument(""));
+        fixture.answerTentatively(fixture.takeRequest("n1"));
+        for (int millis = 0; millis < 8000; millis++) {
+            if (millis == 4000) {
+                resetCounts();
+            }
+            startWrite();
+            startWrite();
+            serveRequests();
+            fixture.advanceMillis(1);
+        }
+
+        assertThat(writeSuccessCount).isGreaterThan(4000 * 9 / 10);
+        assertThat(errorCodes).containsExactly(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void aCallThatStartsAfterItsDeadlineReportsNoNegativeTimeout() {
+        RouterFixture.Completion<Page> read = new RouterFixture.Completion<>();
+        fixture.router.read("users/1", List.of(), -1_312_000_000, read.results()::add, read.failures()::add);
+
+        assertThat(read.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(read.failures().get(0)).hasMessageEndingWith(" before the timeout expired");
     }
 
     @Test
@@ -100,6 +143,7 @@ class OverloadTest {
 
     private void resetCounts() {
         successCount = 0;
+        writeSuccessCount = 0;
         errorCodes.clear();
     }
 
@@ -119,6 +163,32 @@ class OverloadTest {
                     page -> successCount++,
                     failure -> errorCodes.add(failure.getCode()));
         }
+        serveRequests();
+    }
+
+    private void startWrite() {
+        fixture.router.write(
+                List.of(Operation.delete("users/1/profile")),
+                RouterFixture.TIMEOUT_NANOS,
+                version -> writeSuccessCount++,
+                failure -> errorCodes.add(failure.getCode()));
+    }
+
+    private void answerRequest(Sent request) {
+        if (!(request.request() instanceof Request.Write)) {
+            fixture.answerRead(request);
+        } else if (request.node().equals("n1")) {
+            fixture.sendResponse(request, new Response.WriteResult(1, RouterFixture.APPLIED_INDEX, 1));
+        } else {
+            misdirectedWriteCount++;
+            fixture.sendResponse(
+                    request,
+                    new Response.ErrorResponse(
+                            ErrorCode.NOT_OWNER, "", false, 1, RouterFixture.APPLIED_INDEX, "n1", List.of()));
+        }
+    }
+
+    private void serveRequests() {
         while (!fixture.sent.isEmpty()) {
             Sent request = fixture.sent.remove();
             long endNanos = getStartNanos(request.node()) + serviceNanos;
@@ -128,7 +198,7 @@ class OverloadTest {
                 continue;
             }
             busyUntilNanos.put(request.node(), endNanos);
-            fixture.schedule(endNanos - fixture.getNanos(), () -> fixture.answerRead(request));
+            fixture.schedule(endNanos - fixture.getNanos(), () -> answerRequest(request));
         }
     }
 }
