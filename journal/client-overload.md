@@ -48,3 +48,33 @@ everything for those 2 s was not built: at 20x, the model's leader would collect
 
 One `OVERLOADED` from a node also halved the window, which turned a few refusals into thousands. The window now starts at the current queue
 length, loses 2 for each refusal and gains 1/16 for each answer.
+
+## Writes amplified an overload
+
+Counters in the router showed what it sends at 300,000 offered calls/s, with the nodes on two cores. Hedged reads and probes were the suspects, but both stop at a long
+queue: fewer than 40 per second. The writes did not stop.
+
+| Cause | In 0.2.0 too | Change |
+|---|---|---|
+| An overloaded leader is clearly slower than an idle owner, so a write asked that owner first. Only a first attempt can be refused, so the redirect bypassed the limit of the leader's queue. | No | A write is refused if the leader's queue is too long, and bypasses the leader only for a short queue. |
+| After a third of its timeout, an attempt was repeated in the same queue, which admits a wait of half the timeout. | Yes | Two thirds in a long queue. |
+| A write that had waited for 100 ms polled the other owners with copies of itself, and waiting calls were checked every few milliseconds, which took a third of the client's loop. | Yes | At a long queue, polls and checks follow the hedge delay, which is long only if most answers are late. |
+
+The model of `OverloadTest`, with writes at twice the capacity of one leader and idle followers:
+
+| Variant, cumulative | Goodput |
+|---|---|
+| Before | 0 from the ninth second on, with `OUTCOME_UNKNOWN` |
+| First and third change | 100%, except for a gap of 1.5 s while the leader serves duplicates |
+| Second change | Above 90% from 4 to 8 s, where that gap was |
+
+Real processes, as the range of seven windows of 3 s in one run each. The machine had a load average of 50 to 65 and the nodes were still compiling, so
+the successes (26,000 to 64,000 calls/s) say nothing about the change; the run with it had the fewest.
+
+| Version | First attempts of writes/s | Copies/s | Checks of waiting calls/s |
+|---|---|---|---|
+| 0.2.0 (61098cc) | 4,300 to 6,200 | 2,200 to 2,800 | 75,000 to 117,000 |
+| a587be5 | 2,900 to 6,100 | 2,200 to 4,700 | 124,000 to 371,000 |
+| First and third change | 3,500 to 5,500 | At most 40 | 28,000 to 56,000 |
+
+Open: below capacity, on nodes that are all short of CPU, 9 to 20% of the write attempts got `NOT_OWNER`, and almost none on 0.2.0. The probable cause is that the leader is briefly stalled, and so counts as clearly slower.

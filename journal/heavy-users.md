@@ -62,3 +62,4 @@ The changes were not measured one at a time, except where a figure says so. Thos
 - Backups use the second connection, but no byte rate.
 - `scripts/faults overload` still fails, and none of these changes addresses it. One run, with the nodes on two cores and the clients on three, had a peak of 70,276 calls/s and kept 57% of it at five times that rate.
   Page p99 was 21 ms before the overload and 40 ms after it. Beside the flooding clients it was 975 ms, and 577 calls/s were refused, where [0.2.0 refused none](node-overload.md) in other runs.
+  See the [later comparison](node-overload.md#comparison-of-030-with-020).

@@ -97,3 +97,22 @@ client). The versions alternated. The new one also has a cheaper write path, whi
 |---|---|
 | 34b64b8 | 31,941; 18,504; 21,603 |
 | These changes and those in [client-overload.md](client-overload.md) | 0; 0; 0 |
+
+## Comparison of 0.3.0 with 0.2.0
+
+`scripts/faults overload`, with the nodes on two cores and the clients on ten that other fault tests saturated. One run each, in this order. The changes are those to
+[writes](client-overload.md#writes-amplified-an-overload); the node is unchanged.
+
+| Version | Load average | Peak calls/s | Kept at 5x | Other failures/s at 5x | p99 before | p99 after | Floods: refused/s | Floods: p99 |
+|---|---|---|---|---|---|---|---|---|
+| a587be5 | 40 to 100 | 52,655 | 51% | 379 | 16 ms | 38 ms | 254 | 3,801 ms |
+| With the first and third change | 60 to 100 | 58,013 | 86% | 0 | 18 ms | 7,930 ms | 1 | 619 ms |
+| 0.2.0 (61098cc) | 110 to 150 | 40,974 | 86% | 183 | 81 ms | 35 ms | 0 | 467 ms |
+| With all three | 60 to 80 | 51,453 | 68% | 0 | 26 ms | 246 ms | 0 | 492 ms |
+
+No run passed, and these runs cannot rank the versions. Every p99 was above the budget before any overload. In the last three, the clients' I/O threads often waited for a core
+longer than they ran: during the 7,930 ms, they got 0.3 to 0.5 cores and waited for 3 to 3.8. The last run could send only 4.6 times its peak, and its nodes were up to half idle.
+A comparison needs an idle machine.
+
+The nodes have a cause of their own, in both versions: the first overload and the first flood make them recompile. C2 then took 0.5 to 1 of the two cores, and the first
+step above capacity served about half of the step before it, or less.
