@@ -133,6 +133,7 @@ Four of 100,096 seeds failed on a587be5. Two of them concern repair and liveness
 | Seeds | What happened | Fix |
 |---|---|---|
 | 89514 | **`DATA_DAMAGED` although an owner was intact.** Three owners were damaged. A fourth lagged, and delayed its reply to the leader by 1 s. Meanwhile one of the three became intact, but the leader concluded a loss from that owner's old reply. | Before it concludes a loss, a replica asks the damaged owners again. |
+| 72759 | **A leader with a frozen clock was never replaced.** The clock stopped just before the node joined an arc, so it never started to monitor one follower, and replied to each of that follower's heartbeats. The replies defeated the 5 s heartbeat timeout, and the follower refused every pre-vote. The leader sent no report, and a drain never ended. We first suspected a one-way partition. | A node replies to at most 10 heartbeats of a peer between two of its own rounds, or 60 while it is idle. |
 
 ## How sensitive the seeds are
 

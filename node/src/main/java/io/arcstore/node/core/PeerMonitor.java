@@ -33,6 +33,15 @@ public final class PeerMonitor {
 
     private static final long MAX_DETECTION_NANOS = 2 * (ActivityTimer.IDLE_INTERVAL_NANOS + SILENCE_TIMEOUT_NANOS);
 
+    /**
+     * How many heartbeats of one peer get a reply between two rounds: twice as many as it sends during an idle interval. Without
+     * a limit, a node that has lost its timers would never reach {@link #HEARTBEAT_TIMEOUT_NANOS} on a peer that it does not monitor.
+     */
+    private static final long MAX_REPLIES_PER_IDLE_ROUND =
+            2 * ActivityTimer.IDLE_INTERVAL_NANOS / ActivityTimer.ACTIVE_INTERVAL_NANOS;
+
+    private static final long MAX_REPLIES_PER_ACTIVE_ROUND = 10;
+
     /** How long a peer is reachable before it is given leaderships, so that a flapping node is not. */
     private static final long STABLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -65,6 +74,7 @@ public final class PeerMonitor {
         long lastHeartbeatNanos;
         long incarnation;
         long leadershipDigest;
+        long heartbeatsSinceRound;
         boolean isSharingArc;
         boolean isHeard;
         boolean wasSlow;
@@ -195,6 +205,7 @@ public final class PeerMonitor {
                 peer.lastFrameNanos = nowNanos;
                 peer.lastHeartbeatNanos = nowNanos;
             }
+            peer.heartbeatsSinceRound = 0;
             checkSilence(peer, isIdle, nowNanos);
             if (leadershipDigests.containsKey(peer.id) && !peer.isSharingArc) {
                 peer.reachabilityChangeNanos = nowNanos;
@@ -237,7 +248,8 @@ public final class PeerMonitor {
         peer.link.recordReport(heartbeat.delays());
         peer.lastHeartbeatNanos = peer.lastFrameNanos;
         updateState(peer, false);
-        if (heartbeat.isPeriodic() && !isMonitoring(peer)) {
+        long maxReplies = activity.isIdle() ? MAX_REPLIES_PER_IDLE_ROUND : MAX_REPLIES_PER_ACTIVE_ROUND;
+        if (heartbeat.isPeriodic() && !isMonitoring(peer) && ++peer.heartbeatsSinceRound <= maxReplies) {
             sendHeartbeat(peer);
         }
     }

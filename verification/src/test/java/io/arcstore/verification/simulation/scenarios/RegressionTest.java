@@ -33,6 +33,20 @@ class RegressionTest extends Scenario {
         assertThat(second.awaitValue()).isGreaterThan(first.awaitValue());
     }
 
+    /** The clock of n4 stops before it shares an arc with n2 and n3, so it only replies to their heartbeats. */
+    @Test
+    void newOwnerWithAFrozenClockDoesNotKeepTheLeadership() {
+        enableUntilHealed(getLoop("n4")::setClockFrozen);
+        operator.requestMove(ARC_ID, List.of("n4", "n2", "n3")).awaitValue();
+        awaitLeader(ARC_ID, "n4");
+
+        operator.awaitDrain(List.of("n2"));
+
+        assertThat(inspector.findLeader(ARC_ID)).isIn("n2", "n3");
+        healCluster();
+        operator.awaitResume();
+    }
+
     @Test
     void delayedFirstAttemptDoesNotRefuseAWriteThatItsRetryApplies() {
         MessageHold firstAttempt = holdMessages(envelope ->
