@@ -34,8 +34,25 @@ With preloading that was 2 and 41 ms (one run each, with the linking of copies b
 
 **We had expected the same at a zone's loss, and were wrong.** Its window had at most 7 ms of derivation and 1 ms of class loading before the change, so preloading cannot explain
 a gain there. The longest busy periods, 8 to 16 ms, came with the elections, half a second after the loss. They were a mix of ordinary work, interpreted code and ZGC's entry barriers.
-Logging took 2 to 6 ms, TLS handshakes at most 2, and stack traces none. Two causes remain unmeasured: each client detects each lost node by a late read of its own, and
-the new reader of a root has a cold cache.
+Logging took 2 to 6 ms, TLS handshakes at most 2, and stack traces none.
+
+## A zone's loss on twelve machines
+
+The setup of [twelve-machines.md](twelve-machines.md), with 8.5 GB of files per node and new processes for each run. A zone was cut off 80 to 100 s after the traffic began.
+**The hosts were contended**: the quorum floor was 5 to 22 ms, so most runs had half the rate. No request failed. Shoppers' p99 in the worst second, in ms, with one figure per run:
+
+| Build | Pages/s | Floor | At the loss | At the return |
+|---|---|---|---|---|
+| Without preloading | 9,000 | 27; 11 | 137; 79 | 31; 85 |
+| With preloading | 9,000 | 22 | 220 | 260 |
+| With preloading | 4,500 | 8; 11 | 98; 49 | 48; 56 |
+| The same processes, at a second loss 50 s later | 4,500 | 10 | **18** | **21** |
+| With an AOT cache for nodes and clients, trained on three losses | 4,500 | 9; 11 | 39; 63 | 44; 68 |
+
+The first row's first run had no restart after the load. Preloading gains nothing here, as the profile had predicted.
+**A second loss is cheap**, although every client must detect it again. In the first seconds of a first loss, a node's event loop takes up to twice its usual time, and the optimizing compiler half a core.
+That points to deoptimization, but the second readers' caches were warmer too. The AOT cache, of 46 MB, keeps method profiles, and we expected it to prevent those deoptimizations. Its gain, if any, is within the noise.
+What remains to try is a rehearsal of these faults in each process, clients included, before the hot methods are compiled.
 
 ## Options
 
@@ -46,7 +63,7 @@ the new reader of a root has a cold cache.
 | **Initialize the node's classes and derive all its codecs before it opens its stores** | The table above. It loads 1,300 classes in 1.2 to 1.5 s of the main thread's CPU time, which took 2.3 to 4.6 s on the overloaded machine. |
 | Also link a copy of each of the 2,575 `invokedynamic` sites (commit "Preload a node's classes and codecs before it starts") | Only executing a site links it, so a copy merely warms the linker. A bootstrap call fell from 173, 222 and 218 µs to 79, 144 and 130. That is about 3 ms per node and split, for 1.2 s more at each start. Removed. |
 | Encode and decode a sample of each message | Not built. Constructors validate, so each needs a valid sample. It would save the remaining method handle classes, about 10 per node and split. |
-| An AOT cache | Not built. It needs a training run with failovers and splits for each build and JDK, and JDK 25 does not archive linked lambdas for ZGC. See [jvm-startup.md](jvm-startup.md) and the class archive in [tail-latency.md](tail-latency.md). |
+| An AOT cache | No clear gain, in the table above. It also needs a training run with failovers and splits for each build and JDK, and JDK 25 does not archive linked lambdas for ZGC. See [jvm-startup.md](jvm-startup.md) and the class archive in [tail-latency.md](tail-latency.md). |
 | A temporary cluster inside the process | Not built. It needs stores, ports and memory of its own, and seconds at each start. It alone would link the lambdas and compile the read path of a returning node. |
 | **Derive a client's codecs on a background thread, at the 1,000th call of its JVM** | The table's last row. A short command does not reach that count. |
 | **Create a client's TLS engine only for a connected socket** | With two nodes down, each client is refused 40 times per second. TLS work on the I/O threads in the 25 s after a kill fell from 635 and 597 ms to 49 and 1, but in the later two runs most handshakes fell after that window. |

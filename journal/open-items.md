@@ -5,11 +5,14 @@ Known misses and findings that nobody has fixed. [Performance](../docs/performan
 ## Latency
 
 - Shoppers' p99 misses 15 ms in the window of a zone's loss, and in some runs at its return and at a first split ([twelve-machines.md](twelve-machines.md)).
+  Only the first such event of a process is slow. Preloading helps the split alone, and an AOT cache gained little ([code-warm-up.md](code-warm-up.md)).
 - The split seller's page waits for the leader of every written partition: up to a second at a zone's loss, and up to 177 ms until a slow leader has handed over.
   On three nodes of one machine its median is 3.3 to 3.8 times the shoppers'. Clock skew of the client slows it, and a read can delay that root's writes by up to 128 ms ([split-root-pages.md](split-root-pages.md)).
 - The first heavy user of a process raises page p99 to between 12 and 32 ms. Backups have no byte rate ([heavy-users.md](heavy-users.md)).
 - Packet loss took up to 11 s to move a node's leaderships. Slow reads of the store do not mark a node as slow ([slow-nodes.md](slow-nodes.md)).
 - With 100 clients and all nodes on one overloaded machine, a kill and return gave a p99 of 0.4 to 6 s.
+- `scripts/faults overload` fails its own check, as on 0.2.0. It needs a run on an idle machine ([node-overload.md](node-overload.md)).
+- On nodes that are short of CPU, 9 to 20% of write attempts first go to an owner that does not lead.
 - A split logs `peer unreachable` for a peer that is reachable.
 
 ## Cost
@@ -21,6 +24,10 @@ Known misses and findings that nobody has fixed. [Performance](../docs/performan
 
 - A snapshot deletes a replica's old documents about 2 s before the new ones are durable. The sender still has them.
 - `cluster recover` ignores a node's refusal to save its documents.
+- After log damage beyond parity and a checkpoint, a child arc that is created again, and then crashes before its creation is durable, forgets its parent's unbounded loss.
+  If no current copy survives, that loss would go unreported.
+- A reported loss stays in effect until the next repair pass, about 1.3 s, even if an owner has become intact.
+- On a disk that another program fills, many writers or large batches can still wait for a flush, and end with an unknown outcome ([disk-space.md](disk-space.md)).
 - An arc whose every owner is damaged beyond parity waits for an operator.
 - A third node's proof that two others were rolled back is only in its memory.
 - `SteadyDeletesIT` once lost its topology after a clean stop ([compressed-values.md](compressed-values.md#open)). The probable cause was fixed in 02fe131: a manifest that grew while it was copied was "restored" at the wrong offsets.

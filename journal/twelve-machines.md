@@ -53,3 +53,4 @@ All three clusters ran each rate at once, which saturated the network between th
 
 A profile of the window of the split showed code that ran for the first time on the event loop: the derivation of codecs, class loading, the linking of lambdas and call sites, and a burst of compilation after deoptimizations.
 We guessed that the deoptimizations cost most. Limits on uncommon traps and a lower priority for the compiler threads gained nothing: with them, the loss of a zone had a p99 of 22 to 29 ms.
+[code-warm-up.md](code-warm-up.md) has the later attempts.
