@@ -180,3 +180,67 @@ These ran on builds from e1b7e2b to 00dd8ef.
 - Changing the replication factor from 3 to 1 and back raised the number of arcs from 112 to 311, and arcs are never merged. After f097d7a it stays at 112.
 
 Not covered: P6, which HTTP cannot exercise directly; power loss, clock changes, mixed releases, and changes of the members under the recorded load.
+
+## Fourth check: parity, last copies and the final fixes
+
+The runs under load used the project's fault harness and history checker, so they cannot detect a defect of those. The single cases used only the command line and HTTP.
+All processes shared a machine with other work, so the times are noisy.
+
+### Review
+
+**1fb80d5 could lose acknowledged documents.** It counted any error of a reachable former owner as having nothing, so that one which is behind cannot block a salvage. That included
+a current former owner whose reads time out. In the simulator, `--accept-loss` then emptied three acknowledged documents of which that node had the only intact copy.
+Since e06b7c3, only a refusal for missing entries counts. `salvageWaitsForACurrentFormerOwnerWhoseReadsTimeOut` fails without that fix.
+
+| Change of an existing test | Result |
+|---|---|
+| a587be5 excused `DATA_DAMAGED` for a whole seed if one owner was merely down and another was behind. | Weaker. Of 275 seeds with damage on one node at a time, it excused 37, against 32 before. Since 6d35d9d it excuses the same number as before, and all 3,800 seeds of that sample pass. |
+| The test of a former owner that is behind | It passed without its fix, because the controller ended the move. Stricter since ff4056d. |
+| bd46c52 raised the retained results of a test of key admission from 4 to 16. | As strict: it still fails without the fix of 438dfb1. |
+| 3d558ae keeps the disk of `FullManifestTest` full. | As strict: it times out without the backoff after a failed flush. |
+
+The other commits from a587be5 to bd19a10 add tests and weaken no assertion.
+
+### Faults under load
+
+| Commit | Rounds | Operations | Violations |
+|---|---|---|---|
+| Shortly before 68edcba | Not recorded | 951,831 | 0 |
+| 6d35d9d | 32, one for each fault | 1,135,608 | 0 |
+| bd19a10 | 22, in 8 minutes | 908,319 | 0 |
+
+The last run was `scripts/faults --seed 32 --seconds 480 --rate 2500 --gateway`. It had kills, pauses, partitions, packet loss, an old disk, full disks, 22 bit flips, replaced nodes and drains.
+
+| Promise | Evidence on bd19a10 |
+|---|---|
+| P1, P2, P7, P8 | The history is linearizable, with 219,070 applied writes and 1,276 unknown outcomes. No refused or repeated write took effect. 456 roots were read completely at the end. |
+| P3 | 1,750 page reads reached only owners. |
+| P4, P5 | 72 roots refused writes and stayed readable and unchanged during a drain. Both resumes that had to be refused were. |
+| P6 | None of 1,842 writes with a superseded epoch was accepted. |
+| P9 | No process exited by itself, five scrubs left nothing damaged, and 96 roots served a read and a delete after `DISK_FULL`. This run drew no maximum-size calls; the 12 on 6d35d9d succeeded. |
+| Cursors, exports, idempotency keys | 22 paged reads and exports, and 19,467 repetitions, were correct. |
+| Upgrade and rollback | `scripts/check-upgrade` passed against a build of 61098cc. |
+
+Not covered: power loss, clock changes, overload, and faults in a cluster of mixed releases.
+
+### Cases that failed on 61098cc
+
+These ran on ff4056d. So did `./arcstore demo`, with no error and no wrong answer, the README's shell commands except `mvn verify`, and `scripts/check-upgrade` against a build of 61098cc.
+
+| Case | Result |
+|---|---|
+| 50,300 documents, and a flipped bit in a different table of each of three nodes; one of those was the largest table | Restored from parity. None of 2,923 requests failed, and the export equals the input. |
+| 40 flips in five tables of one node, where the original case had 29 tables | The same, with 3,844 requests |
+| A million documents and one bit, on one of three nodes; two bits on a single node, then `scrub --accept-loss` | No request failed, and each scrub took under 7 s. The single node's export equals the input. |
+| A million documents on three nodes, and a bit in a table without its parity | A scrub repaired 17,030 documents in 11 s. None of 9,730 requests failed. |
+| One owner behind, one empty, and a bit on the third | No loss |
+| The same without parity, then `scrub --accept-loss` | It emptied 69 documents, and the owner that was behind saved all 69. Four of them were outdated, as documented. No other document changed, also after a restart. |
+| A failed sync on a full thin volume, a restart, 30 writes and a remount | All 30 remain. |
+| Old disks of n1 to n3 after growth and their removal, with the original seeds on all nodes and a gateway | `UNAVAILABLE`, and `status` names the watermarks. When n4 to n6 returned, n1 to n3 exited and nothing was quarantined. That gateway then has no seed that runs. |
+| Two nodes on earlier disks with their earlier `/dev/shm`, while the third is paused | A stale read during the pause, as documented. Then both quarantined their stores, `status` said so, and the export had all 160 later documents and none of the 20 deleted ones. |
+| A patch of `[]` or of JSON encoded twice; `users/8812%2Fbilling`; a client of 95c767b; commands on a copy of a running cluster; a comment as the root token; an export with a metrics token | Each is refused. A token written with `>` has mode 600. |
+
+Only integration tests on real processes covered bad sectors (`BadSectorIT`), a skipped split (`LastCopyIT`) and `cluster recover` against a later history (`ForkedHistoryIT`); they passed.
+Only the simulator covers `--accept-loss` with a prepared patch.
+
+**Slow, but not wrong:** with one of three nodes paused, `cluster scrub` took 432 s to report that none of 61 arcs could be verified.
