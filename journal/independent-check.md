@@ -198,8 +198,9 @@ Since e06b7c3, only a refusal for missing entries counts. `salvageWaitsForACurre
 | The test of a former owner that is behind | It passed without its fix, because the controller ended the move. Stricter since ff4056d. |
 | bd46c52 raised the retained results of a test of key admission from 4 to 16. | As strict: it still fails without the fix of 438dfb1. |
 | 3d558ae keeps the disk of `FullManifestTest` full. | As strict: it times out without the backoff after a failed flush. |
+| 53311f9 lets `MaximumRequestsTest` run up to 24 seeds. | Read, not run. As strict for the promises: the same eight seeds, and each further one, must pass. Its coverage condition is looser, since each kind of call must succeed within 24 seeds instead of 8. |
 
-The other commits from a587be5 to bd19a10 add tests and weaken no assertion.
+The other commits from a587be5 to 0086439 add tests and weaken no assertion.
 
 ### Faults under load
 
