@@ -10,6 +10,7 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.Location;
 import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterState;
 import io.arcstore.model.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,10 +117,13 @@ class MembershipIT {
     void arcsServeAndFailOverWithoutTheControllerAndRecoverFromLostNodes() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory, 6);
                 ArcstoreClient client = cluster.connect()) {
+            // A repeated first election of the controller is recorded as a recovery, so this need not be the state of
+            // epoch 1.
+            ClusterState initialState =
+                    ControllerCalls.fetchLatestTopology(client).getCluster();
             cluster.run("node", "remove", "n1", "n2", "n3", "n4").requireFailure(1, "too few nodes");
             cluster.run("node", "replace", "n1", "n9").requireFailure(1, "unknown node n9");
-            assertThat(ControllerCalls.fetchLatestTopology(client).getCluster().updatedEpoch())
-                    .isEqualTo(1);
+            assertThat(ControllerCalls.fetchLatestTopology(client).getCluster()).isEqualTo(initialState);
             List<String> roots =
                     IntStream.range(0, 200).mapToObj(index -> "users/" + index).toList();
             roots.forEach(root -> client.put(root, "1".getBytes(UTF_8)));
