@@ -128,12 +128,13 @@ After the fix for 57320, 3 of seeds 1 to 100,000 failed, and 1 of the next 40,00
 | 109479 | A keyed cross-arc write was proposed in a group that ended at another write's failed condition. Meanwhile the arc ran out of memory for keys, and a refusal after a proposal is an unknown outcome. Fixed: a write that was proposed, and a retry that may have been, need no room for their key. |
 | 98587 | An idle leader notices a paused peer up to 3.4 s late, but `MinorityOutage` allows 2 s before it reboots another owner. The arc then waits for the paused one. Since fixed: the 10 s until a demotion count from the last frame, and a follower that loses a peer wakes its leader. |
 
-Four of 100,096 seeds failed on a587be5. Two of them concern repair and liveness:
+Four of 100,096 seeds failed on a587be5:
 
 | Seeds | What happened | Fix |
 |---|---|---|
 | 89514 | **`DATA_DAMAGED` although an owner was intact.** Three owners were damaged. A fourth lagged, and delayed its reply to the leader by 1 s. Meanwhile one of the three became intact, but the leader concluded a loss from that owner's old reply. | Before it concludes a loss, a replica asks the damaged owners again. |
 | 72759 | **A leader with a frozen clock was never replaced.** The clock stopped just before the node joined an arc, so it never started to monitor one follower, and replied to each of that follower's heartbeats. The replies defeated the 5 s heartbeat timeout, and the follower refused every pre-vote. The leader sent no report, and a drain never ended. We first suspected a one-way partition. | A node replies to at most 10 heartbeats of a peer between two of its own rounds, or 60 while it is idle. |
+| 21279, 25499 | **A large write timed out without any fault.** It waited for its turn beside pages, was then refused for an old epoch, and still delayed the next turn by up to 2 s. A few moves or splits used up its timeout. | A write that will be refused for its epoch, or that has a result, is neither held back nor charged. `HeavyUserTest` has the script. |
 
 ## How sensitive the seeds are
 
@@ -158,6 +159,7 @@ Seeds 1 to 100,000 all pass on commit 5ba21fd. They took under an hour on 10 thr
 503 simulated hours. Seeds 100,001 to 142,000 pass on five later commits, the last 17,000 of them on 2a83033.
 After the overlay, seals and tentative reads were added, seeds 1 to 100,000 failed once on a676acb (seed 75714), and all pass on d84b7a9.
 With the tree of members they failed once on defd111 (seed 10234), and all pass on 6885d86.
+With the changes of 0.3.0, seeds 1 to 100,096 all pass on bd19a10.
 
 | In the 100,000 seeds of 5ba21fd | Count |
 |---|---|
