@@ -1,15 +1,12 @@
 package io.arcstore.verification.simulation.scenarios;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
-import io.arcstore.model.Position;
-import io.arcstore.model.StoredDocument;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PeerMessage;
@@ -19,36 +16,20 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.routing.Page;
-import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
-import io.arcstore.verification.simulation.environment.SimulatedDocumentStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the document stores (P9). */
-class DamageTest extends Scenario {
-    private static final int ORDER_COUNT = 9;
-
-    @BeforeEach
-    void storeOrders() {
-        client.put(PROFILE, OLD_VALUE).awaitValue();
-        IntStream.range(0, ORDER_COUNT)
-                .forEach(index -> client.put(getOrder(index), createValue(index))
-                        .awaitValue()); // Until the store has written them, a read finds the documents in memory.
-        cluster.runFor(2 * SECOND);
-        checker.awaitIdle();
-    }
-
+class DamageTest extends DamageScenario {
     @Test
     void salvageOfReplicasThatAreAllDamagedAtDifferentPositionsLosesNothing() {
         damageOrders("n1", 0, 6);
@@ -463,43 +444,6 @@ class DamageTest extends Scenario {
     }
 
     @Test
-    void comparisonRepairsTheDocumentsAndTheVersionOfAReplicaThatHasDiverged() {
-        getStore("n2").injectDivergence(new StoreOperation.DeleteDocument(ARC_ID, 0, getPosition(1)));
-        patchOrders(0, 1, 2).awaitValue();
-        client.put(PROFILE, NEW_VALUE).awaitValue();
-
-        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(2, 0));
-        cluster.runFor(3 * SECOND);
-
-        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(0, 0));
-    }
-
-    @Test
-    void comparisonChangesNothingWithoutAMajority() {
-        overwriteOrder("n2", 1, "2");
-        overwriteOrder("n3", 1, "3");
-
-        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(1, 1));
-        cluster.runFor(3 * SECOND);
-
-        assertThat(sumCounters("repaired_documents")).isZero();
-        client.put(getOrder(1), NEW_VALUE).awaitValue();
-    }
-
-    @Test
-    void backgroundScrubRepairsFollowersThatNoReadReaches() {
-        damageOrders("n2", 0, 3);
-        cluster.waitUntil(
-                "the verification of the files finds the damage",
-                () -> !getStore("n2").isDamaged());
-
-        overwriteOrder("n3", 5, "0");
-        getLoop("n1").jumpClock(0, TimeUnit.DAYS.toMillis(7));
-
-        cluster.waitUntil("the comparison finds the divergence", () -> getCounter("n3", "repaired_documents") > 0);
-    }
-
-    @Test
     void controllerContinuesAfterDamageToItsTopology() {
         getStore("n6").injectDamage(0, Arc.CONTROLLER_EXTENT.interval());
 
@@ -507,19 +451,6 @@ class DamageTest extends Scenario {
 
         cluster.waitUntil("n6 is repaired", () -> !getStore("n6").isDamaged());
         assertThat(getCounter("n6", "repaired_documents")).isPositive();
-    }
-
-    @Test
-    void marksOutsideEveryReplicaAreRemoved() {
-        damageOrders("n4", 0, 3);
-
-        callNode("n4", new ScrubRequest.VerifyFiles());
-
-        cluster.waitUntil("n4 has no mark", () -> !getStore("n4").isDamaged());
-    }
-
-    private void damageOrders(String nodeId, int startIndex, int endIndex) {
-        getStore(nodeId).injectDamage(0, new Interval(getPosition(startIndex), getPosition(endIndex)));
     }
 
     /** The controller cannot end the move until the healing, so n3 keeps a replica that gets no more entries. Returns the new owners. */
@@ -577,13 +508,6 @@ class DamageTest extends Scenario {
                 .requireType(Response.class);
     }
 
-    private void overwriteOrder(String nodeId, int index, String json) {
-        StoredDocument stored = getStore(nodeId).getDocuments().findDocument(0, getPosition(index));
-        getStore(nodeId)
-                .injectDivergence(new StoreOperation.PutDocument(
-                        ARC_ID, 0, new StoredDocument(stored.position(), stored.version(), json.getBytes(UTF_8))));
-    }
-
     private void awaitRepair() {
         OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
         cluster.waitUntil(
@@ -592,43 +516,13 @@ class DamageTest extends Scenario {
         checker.awaitConvergence();
     }
 
-    private Response compareReplicas() {
-        return callNode(inspector.findLeader(ARC_ID), new ScrubRequest.CompareReplicas(ARC_ID));
-    }
-
     private Reply<Page> readOrders() {
         return client.read(List.of(SubringQuery.ofDescendants(ORDERS, 1, 100, false)));
-    }
-
-    private Reply<Long> patchOrders(int... indexes) {
-        return client.write(createPatches(indexes));
-    }
-
-    private static List<Mutation> createPatches(int... indexes) {
-        return IntStream.of(indexes)
-                .mapToObj(index -> Mutation.patch(getOrder(index), "{\"patched\":true}"))
-                .toList();
-    }
-
-    private long sumCounters(String name) {
-        return OWNERS.stream().mapToLong(nodeId -> getCounter(nodeId, name)).sum();
-    }
-
-    private SimulatedDocumentStore getStore(String nodeId) {
-        return getDisk(nodeId).getStore();
-    }
-
-    private Position getPosition(int orderIndex) {
-        return inspector.getPosition(getOrder(orderIndex));
     }
 
     private static List<String> listValues(int startIndex, int endIndex) {
         return IntStream.range(startIndex, endIndex)
                 .mapToObj(Scenario::createValue)
                 .toList();
-    }
-
-    private static String getOrder(int index) {
-        return ORDERS + "/" + index;
     }
 }

@@ -1,0 +1,68 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.StoredDocument;
+import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.storage.api.StoreOperation;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** The verification of files, and the comparison of replicas. */
+class ScrubTest extends DamageScenario {
+    @Test
+    void comparisonRepairsTheDocumentsAndTheVersionOfAReplicaThatHasDiverged() {
+        getStore("n2").injectDivergence(new StoreOperation.DeleteDocument(ARC_ID, 0, getPosition(1)));
+        patchOrders(0, 1, 2).awaitValue();
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+
+        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(2, 0));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(0, 0));
+    }
+
+    @Test
+    void comparisonChangesNothingWithoutAMajority() {
+        overwriteOrder("n2", 1, "2");
+        overwriteOrder("n3", 1, "3");
+
+        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(1, 1));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(sumCounters("repaired_documents")).isZero();
+        client.put(getOrder(1), NEW_VALUE).awaitValue();
+    }
+
+    @Test
+    void backgroundScrubRepairsFollowersThatNoReadReaches() {
+        damageOrders("n2", 0, 3);
+        cluster.waitUntil(
+                "the verification of the files finds the damage",
+                () -> !getStore("n2").isDamaged());
+
+        overwriteOrder("n3", 5, "0");
+        getLoop("n1").jumpClock(0, TimeUnit.DAYS.toMillis(7));
+
+        cluster.waitUntil("the comparison finds the divergence", () -> getCounter("n3", "repaired_documents") > 0);
+    }
+
+    @Test
+    void marksOutsideEveryReplicaAreRemoved() {
+        damageOrders("n4", 0, 3);
+
+        callNode("n4", new ScrubRequest.VerifyFiles());
+
+        cluster.waitUntil("n4 has no mark", () -> !getStore("n4").isDamaged());
+    }
+
+    private void overwriteOrder(String nodeId, int index, String json) {
+        StoredDocument stored = getStore(nodeId).getDocuments().findDocument(0, getPosition(index));
+        getStore(nodeId)
+                .injectDivergence(new StoreOperation.PutDocument(
+                        ARC_ID, 0, new StoredDocument(stored.position(), stored.version(), json.getBytes(UTF_8))));
+    }
+}
