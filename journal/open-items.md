@@ -17,6 +17,8 @@ Known misses and findings that nobody has fixed. [Performance](../docs/performan
 
 ## Cost
 
+- A page costs 1.05 to 1.3 times a tuned PostgreSQL's CPU time. The difference is a fixed 0.64 cores on three nodes, against 0.33, which nobody has profiled ([production-profile.md](production-profile.md)).
+- With data in memory and one client, 0.3.0 has not been compared with PostgreSQL.
 - The gateway takes about 100 µs per page, against a target of 40 ([event-loop.md](event-loop.md#the-gateway)).
 - 7,500 pages/s on each of twelve machines, and 10,500 writes/s to one seller, were only run on a saturated network.
 

@@ -1,7 +1,7 @@
 # The tail of the page
 
 Pages missed their targets at half load, through faults at the full peak rate, and at a giant seller's first split. We had blamed deoptimization for most of it, without a
-profile. That was right only for the split. The current figures are in [docs/performance.md](../docs/performance.md).
+profile. That was right only for the split. Those figures are in [one-client-figures.md](one-client-figures.md).
 
 ## Method
 
