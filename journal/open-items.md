@@ -30,6 +30,7 @@ Known misses and findings that nobody has fixed. [Performance](../docs/performan
   If no current copy survives, that loss would go unreported.
 - A reported loss stays in effect until the next repair pass, about 1.3 s, even if an owner has become intact.
 - On a disk that another program fills, many writers or large batches can still wait for a flush, and end with an unknown outcome ([disk-space.md](disk-space.md)).
+- With one of three nodes paused, `cluster scrub` took 432 s to report that it could verify nothing.
 - An arc whose every owner is damaged beyond parity waits for an operator.
 - A third node's proof that two others were rolled back is only in its memory.
 - `SteadyDeletesIT` once lost its topology after a clean stop ([compressed-values.md](compressed-values.md#open)). The probable cause was fixed in 02fe131: a manifest that grew while it was copied was "restored" at the wrong offsets.
