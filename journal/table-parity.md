@@ -69,3 +69,9 @@ Real processes that shared three cores of a machine with a load of up to twice i
   never reached the salvage. Every caller now repeats.
 - **RocksDB's own `IDENTITY`** survives a flipped bit and its deletion, so it seemed to need nothing. With `EIO` the database does not open. It is now deleted before each start.
 - **The first deadlock test did not reach the deadlock.** It damaged the first block of a level-0 table, which every seek reads, so that table was salvaged first.
+
+## A sidecar of damaged bytes
+
+`SalvageFuzzTest` once met damage right after a verification had found none in that table. The read failed as damaged, and no answer was wrong. By the code, an ingested table was checked
+first and encoded afterwards, so damage in between entered its sidecar, and a verification trusts a sidecar that matches. A live table is now checked after it was read, before the sidecar gets its name.
+That costs one more read of each ingested table. A table that RocksDB has just written is encoded from the page cache, and is not checked again. We did not reproduce that run's schedule.

@@ -60,7 +60,7 @@ final class FileVerifier implements AutoCloseable {
                 ReadPacer pacer = new ReadPacer(BACKFILL_BYTES_PER_SECOND, dispatcher);
                 for (TableFile table : database.listLiveFiles().tables()) {
                     if (!copies.getSidecar(table.path()).exists()) {
-                        if (TableReader.isIntact(table) && !copies.writeSidecar(table.path())) {
+                        if (TableReader.isIntact(table) && !copies.writeSidecar(table.path(), /* isNew= */ false)) {
                             return;
                         }
                         pacer.recordRead(table.byteCount());
@@ -105,11 +105,11 @@ final class FileVerifier implements AutoCloseable {
                 return false;
             }
         } catch (NoSuchFileException _) {
-            var _ = copies.writeSidecar(table);
+            var _ = copies.writeSidecar(table, /* isNew= */ false);
             return false;
         }
         LOGGER.warn("Damaged file: {} is computed again from its table. Check the disk.", sidecar.path());
-        var _ = copies.writeSidecar(table);
+        var _ = copies.writeSidecar(table, /* isNew= */ false);
         return true;
     }
 

@@ -123,7 +123,7 @@ final class RocksEventListener extends AbstractEventListener {
             copies.copyTable(
                     Path.of(creation.getFilePath()),
                     !creation.getColumnFamilyName().equals("default"));
-            var _ = copies.writeSidecar(Path.of(creation.getFilePath()));
+            var _ = copies.writeSidecar(Path.of(creation.getFilePath()), /* isNew= */ true);
         } else if (creation.getReason() == TableFileCreationReason.FLUSH) {
             isFlushOutOfSpace = DataDisk.isOutOfSpace(result);
             reportIfFailure(result);

@@ -60,14 +60,14 @@ public final class FileCopies {
         return wasDifferent;
     }
 
-    /** Writes the sidecar of an intact {@code table}, and returns false after a failure. Any thread may call it. */
-    public boolean writeSidecar(Path table) {
+    /** Calls {@link ParitySidecar#writeSidecar} for {@code table}, and returns false after a failure. Any thread may call it. */
+    public boolean writeSidecar(Path table, boolean isNew) {
         if (!tablesBeingEncoded.add(table)) {
             return true;
         }
         try {
             DurableFiles.createDirectories(copyDirectory);
-            getSidecar(table).writeSidecar();
+            getSidecar(table).writeSidecar(isNew);
             if (Files.notExists(table)) {
                 Files.deleteIfExists(getSidecar(table).path());
             }

@@ -27,13 +27,21 @@ public record ParitySidecar(Path table, Path path) {
         return Files.exists(path);
     }
 
-    /** Replaces the sidecar atomically. The table must be intact. */
-    public void writeSidecar() throws IOException {
+    /**
+     * Replaces the sidecar atomically. A sidecar of damaged bytes would hide the damage from {@link #matchesTable}, so unless the
+     * table {@code isNew}, it must pass its own checksums after it was read.
+     */
+    public void writeSidecar(boolean isNew) throws IOException {
         DurableFiles.replaceFile(path, output -> {
             try (InputStream input = new BufferedInputStream(Files.newInputStream(table), 16 * PAGE_BYTES)) {
                 for (ParityStripe stripe : listStripes(Files.size(table))) {
                     stripe.writeStripe(input, output);
                 }
+            }
+            if (!isNew && !TableReader.passesChecksums(table)) {
+                throw Files.exists(table)
+                        ? new IOException("table " + table + " is damaged")
+                        : new NoSuchFileException(table.toString());
             }
         });
     }

@@ -66,6 +66,15 @@ public final class TableReader implements AutoCloseable {
         return file.path().toFile().length() == file.byteCount() && hasIntactBlocks(file.path());
     }
 
+    static boolean passesChecksums(Path table) {
+        try {
+            return hasIntactBlocks(table);
+        } catch (RocksDBException _) {
+            // A flipped bit in the footer can look like a newer format.
+            return false;
+        }
+    }
+
     /** Returns whether the disk has every block of {@code file}. Direct reads neither trust nor displace the page cache. */
     static boolean hasIntactBlocks(Path file) throws RocksDBException {
         try {

@@ -100,7 +100,7 @@ public final class TableRestorer {
 
     /** A table that passes its own checksums is never overwritten, so the sidecar of another table cannot harm it. */
     private Outcome rewriteDamagedPages(Path table) {
-        if (passesChecksums(table)) {
+        if (TableReader.passesChecksums(table)) {
             return Outcome.ALREADY_INTACT;
         }
         try {
@@ -116,15 +116,6 @@ public final class TableRestorer {
         } catch (IOException exception) {
             LOGGER.warn("Cannot restore table {}: {}", table, exception.toString());
         }
-        return passesChecksums(table) ? Outcome.RESTORED : Outcome.STILL_DAMAGED;
-    }
-
-    private static boolean passesChecksums(Path table) {
-        try {
-            return TableReader.hasIntactBlocks(table);
-        } catch (RocksDBException _) {
-            // A flipped bit in the footer can look like a newer format.
-            return false;
-        }
+        return TableReader.passesChecksums(table) ? Outcome.RESTORED : Outcome.STILL_DAMAGED;
     }
 }

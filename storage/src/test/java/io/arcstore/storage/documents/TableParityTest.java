@@ -53,6 +53,17 @@ class TableParityTest {
         store.close();
     }
 
+    @Test
+    void damageDuringTheComputationOfASidecarIsFoundByTheNextVerification() throws IOException {
+        store.emptySidecar(table);
+        TestFiles.flipBit(table, expectedContent.length / 2, 0);
+
+        assertThat(store.getStore().getDatabase().getCopies().writeSidecar(table, /* isNew= */ false))
+                .isFalse();
+
+        assertThat(store.verifyFiles()).isPositive();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"lookup", "ascending", "descending", "overwrite", "deletion", "compaction", "scrub"})
     void anyAccessRestoresTheDamageAndSucceedsWithoutASalvage(String access) throws IOException {
@@ -172,7 +183,7 @@ class TableParityTest {
         byte[] expectedSidecar = Files.readAllBytes(sidecar);
         Path otherTable = Files.copy(table, otherDirectory.resolve(table.getFileName()));
         TestFiles.flipBit(otherTable, expectedContent.length - 1, 0);
-        new ParitySidecar(otherTable, sidecar).writeSidecar();
+        new ParitySidecar(otherTable, sidecar).writeSidecar(/* isNew= */ true);
 
         assertThat(store.getStore().getDatabase().getRestorer().restoreTable(table))
                 .isTrue();
