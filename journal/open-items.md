@@ -2,6 +2,13 @@
 
 Known misses and findings that nobody has fixed. [Performance](../docs/performance.md) has the current figures.
 
+## Loss
+
+**`scrub --accept-loss` can undo an acknowledged write outside the lost range.** On three real nodes: acknowledge a batch that checks the version of a document of 8 KB and puts others, kill all nodes before a checkpoint,
+damage the checked document beyond parity on all of them, start them, and accept the loss. The log has the batch but not its outcome, so the replay fails the condition (3 of 3 runs). A batch across partitions
+then stays applied on the other partitions (1 run). The undone writes are in the saved files. After a clean stop, both kinds survived.
+The leader could log the outcome of every conditional write, as `WriteResolver` does for small documents, and a participant could apply a decided write without its conditions.
+
 ## Latency
 
 - Shoppers' p99 misses 15 ms in the window of a zone's loss, and in some runs at its return and at a first split ([twelve-machines.md](twelve-machines.md)).

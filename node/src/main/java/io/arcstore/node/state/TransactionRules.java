@@ -196,7 +196,11 @@ final class TransactionRules {
             List<List<Mutation>> effects = resolvePatches(prepared, workingSet);
             // After an abort the seals stay, because it may have been decided before they were set.
             seals = Seals.NONE;
-            applyCommitted(effects, finish.decision(), workingSet);
+            // After an accepted loss, a replayed prepare can fail a condition that it once met. The salvage has saved
+            // those writes.
+            int committedCount = Math.min(finish.decision().committedCount(), effects.size());
+            applyCommitted(
+                    effects, new Decision(committedCount, finish.decision().firstVersion()), workingSet);
         }
         transactions = new Transactions(transactions.coordinated(), null, finish.id());
         return new Outcome.Completed();

@@ -86,6 +86,39 @@ class AcceptedLossTest extends Scenario {
         assertThat(client.awaitJson(BILLING)).isEqualTo(NEW_VALUE);
     }
 
+    /** No store has the outcome of the prepare, so the replay evaluates it without the lost document. */
+    @Test
+    void acceptedLossOfADocumentThatAReplayedPrepareChecksStopsNoNode() {
+        client.setPadding(() -> 1 << 13);
+        long version = client.put(CHECKED_ORDER, OLD_VALUE).awaitValue();
+        client.setPadding(() -> 0);
+        splitBefore(ORDERS);
+        cluster.runFor(2 * SECOND);
+        checker.awaitIdle();
+        OWNERS.forEach(nodeId -> getDisk(nodeId).getStore().flush(() -> {}));
+        cluster.runFor(SECOND);
+
+        client.write(List.of(
+                        Mutation.put(BILLING, NEW_VALUE),
+                        Mutation.check(CHECKED_ORDER).withIfVersion(version),
+                        Mutation.put(ADJACENT_ORDER, NEW_VALUE)))
+                .awaitValue();
+        cluster.runFor(SECOND / 10);
+        OWNERS.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
+        restartNodes(OWNERS);
+        OWNERS.forEach(this::damageOrders);
+        cluster.runFor(8 * SECOND);
+
+        callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+        cluster.runFor(3 * SECOND);
+
+        // The history cannot express a loss, so the lost documents are deleted before a client reads them again.
+        client.write(List.of(Mutation.deleteRecursive(ORDERS))).awaitValue();
+        assertThat(client.awaitJson(BILLING)).isEqualTo(NEW_VALUE);
+        assertThat(OWNERS.stream().flatMap(nodeId -> listSavedValues(nodeId).stream()))
+                .contains(NEW_VALUE);
+    }
+
     private boolean hasPrepared(String nodeId, long arcId) {
         return inspector
                         .findReplica(nodeId, arcId)
