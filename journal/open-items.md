@@ -47,5 +47,5 @@ The leader could log the outcome of every conditional write, as `WriteResolver` 
 
 - The DNS cache's lifetime of 1 s, against a real name server.
 - Dictionaries in the simulator; only the fault harness has them.
-- `BadSectorIT` is skipped without `btrfs-progs`.
+- `BadSectorIT` is skipped without `btrfs-progs`. With it, 1 of 4 runs failed in its own setup: a sector that it broke under a running node was readable, perhaps because the node had already restored it.
 - The fleet of 240 nodes, on 0.3.0.

@@ -198,7 +198,9 @@ final class TransactionRules {
             seals = Seals.NONE;
             // After an accepted loss, a replayed prepare can fail a condition that it once met. The salvage has saved
             // those writes.
-            int committedCount = Math.min(finish.decision().committedCount(), effects.size());
+            int committedCount = prepared.prepareResult().failure() == null
+                    ? finish.decision().committedCount()
+                    : Math.min(finish.decision().committedCount(), effects.size());
             applyCommitted(
                     effects, new Decision(committedCount, finish.decision().firstVersion()), workingSet);
         }
