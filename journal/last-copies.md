@@ -54,3 +54,14 @@ Only a replica in a rebuild and its unopened child arcs are now excused, and onl
 - An installation deletes the old documents after the last chunk, but up to 2 s before the new ones are durable. A crash in between leaves that node without a copy; the source had a whole one moments earlier.
 - A replica that is rebuilt before the store has marked its damage can be rebuilt a second time.
 - An arc whose every replica is lost does not continue from retained ranges. They can only be saved, and imported into another cluster.
+
+## A replayed write after an accepted loss
+
+We had assumed that the owner with the highest applied index knows every acknowledged outcome. After a crash of all owners none may have stored it. On three real nodes, a batch that checked a document
+which was then lost was undone in 3 of 3 runs, and a batch across partitions stayed half applied in one. In another run a participant exited at every start, because its replayed prepare failed and the logged finish committed.
+
+| Option | Result |
+|---|---|
+| Apply at most the effects that the participant has | It ended the crash, but also hid a planted bug that drops the effects of a successful prepare. |
+| **The same, only after a failed prepare** | Chosen. `AcceptedLossTest` reproduces the crash without it. The write is still undone; see [open-items.md](open-items.md#loss). |
+| Treat a condition on a lost document as met | Not built. A refused write would then take effect. |

@@ -49,3 +49,14 @@ The leader could log the outcome of every conditional write, as `WriteResolver` 
 - Dictionaries in the simulator; only the fault harness has them.
 - `BadSectorIT` is skipped without `btrfs-progs`. With it, 1 of 4 runs failed in its own setup: a sector that it broke under a running node was readable, perhaps because the node had already restored it.
 - The fleet of 240 nodes, on 0.3.0.
+
+## Code to simplify
+
+- `Scrubber.isBusy` and `PageActivity` both decide whether a node serves pages, with different thresholds. The scrub should ask `PageActivity`.
+- `CompressedValuesTest`, `RocksDocumentStoreTest` and `ModelledStore` each open and close a store in the same way. The tests should use `ModelledStore`.
+- `bench.heavy.JavaTarget` repeats the put and the patch of `bench.operations.JavaApi`.
+- `WritePacer.submitLargeWrite` passes an obsolete write through the expiry of `BulkPacer`, and so tests it twice. `BulkPacer` should skip the charge itself.
+- The backfill of sidecars verifies a table before and after it encodes it. The first pass only keeps a damaged table from ending the backfill.
+- `BufferedStore.awaitCapacity` is `runAfterWrites` with a second list of waiters.
+- `TransactionRules.finish` skips the writes of a failed prepare. That special case goes once the log records outcomes.
+- `RocksEventListener` holds `hasFlushRequestFailed` for `RocksDatabase`, which alone sets and reads it apart from one reset.
