@@ -70,7 +70,7 @@ With the default budget (2 million steps plus 100 per call), on seeds not used f
 
 Simulator seed 93539 ended as UNKNOWN after 30 million steps with the penalty of 32, and linearizes with 2. The same happens to 20 concurrent writes that
 are followed by a necessary unknown one: every order of the 20 is tried first. Since no single penalty suits both this and the histories above, a search
-that ends without a verdict is repeated with 2. Each order gets half of the budget, and the default budgets were doubled, so no earlier verdict is lost.
+that ends without a verdict is repeated with 2. Each order gets the whole budget, so no earlier verdict is lost. Halving it for each order and doubling the defaults had lost one: a history of Porcupine's test data, whose test sets its own budget.
 
 ## Evidence that the verdicts are right
 

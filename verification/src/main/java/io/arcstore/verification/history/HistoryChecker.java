@@ -16,8 +16,8 @@ import java.util.List;
  * they identify the write that a read observed.
  */
 public final class HistoryChecker {
-    private static final long BASE_STEP_COUNT = 4_000_000;
-    private static final long STEP_COUNT_PER_OPERATION = 200;
+    private static final long BASE_STEP_COUNT = 2_000_000;
+    private static final long STEP_COUNT_PER_OPERATION = 100;
 
     private HistoryChecker() {}
 
@@ -26,7 +26,7 @@ public final class HistoryChecker {
         return checkHistory(history, BASE_STEP_COUNT);
     }
 
-    /** Checks {@code history}, allowing each root {@code baseStepCount} steps plus 200 for each of its operations. */
+    /** Checks {@code history}, allowing each root {@code baseStepCount} steps plus 100 for each of its operations. */
     public static CheckResult checkHistory(List<Operation> history, long baseStepCount) {
         List<Operation> unrefused = history.stream()
                 .filter(operation ->

@@ -22,16 +22,17 @@ public final class LinearizabilityChecker {
     private LinearizabilityChecker() {}
 
     /**
-     * Searches for a linearization of {@code history} in up to two orders, each with half of {@code maxStepCount}, and returns
+     * Searches for a linearization of {@code history} in up to two orders, each for {@code maxStepCount} steps, and returns
      * UNKNOWN if neither ends. The order affects only the cost of a verdict.
      */
     public static <S, O> CheckResult checkHistory(
             Model<S, O> model, List<TimedOperation<O>> history, long maxStepCount) {
-        CheckResult first = new LinearizationSearch<>(model, history, FIRST_PENALTY).runSearch(maxStepCount / 2);
-        if (first.verdict() != Verdict.UNKNOWN) {
+        CheckResult first = new LinearizationSearch<>(model, history, FIRST_PENALTY).runSearch(maxStepCount);
+        // Without optional operations, every penalty gives the same order.
+        if (first.verdict() != Verdict.UNKNOWN || history.stream().noneMatch(TimedOperation::isOptional)) {
             return first;
         }
-        CheckResult second = new LinearizationSearch<>(model, history, SECOND_PENALTY).runSearch(maxStepCount / 2);
+        CheckResult second = new LinearizationSearch<>(model, history, SECOND_PENALTY).runSearch(maxStepCount);
         return new CheckResult(second.verdict(), first.stepCount() + second.stepCount(), second.explanation());
     }
 

@@ -16,7 +16,7 @@ import java.util.List;
 /** All checks of one cluster. A violation throws an {@link AssertionError} from whichever call advances the time. */
 public final class ClusterChecker {
     /** A search that exceeds this fails the seed. */
-    private static final long MAX_SEARCH_STEPS = 60_000_000;
+    private static final long MAX_SEARCH_STEPS = 30_000_000;
 
     private static final int MAX_ROOT_DOCUMENTS = 10_000;
 
