@@ -38,7 +38,13 @@ class BadSectorIT {
             cluster.run("cluster", "start").requireSuccess();
             assertIntact(cluster, roots);
 
-            breakSectors(disk, "stores/documents/{*.sst,MANIFEST-*}", 0.5);
+            // A running node could restore a sector before breakSector has checked that it is unreadable.
+            cluster.signalNode("n1", "STOP");
+            try {
+                breakSectors(disk, "stores/documents/{*.sst,MANIFEST-*}", 0.5);
+            } finally {
+                cluster.signalNode("n1", "CONT");
+            }
             assertIntact(cluster, roots);
             assertThat(cluster.readLog("n1")).doesNotContain("salvaging", "quarantine");
 
