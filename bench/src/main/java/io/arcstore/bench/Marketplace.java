@@ -42,7 +42,7 @@ record Marketplace(Dataset dataset, Documents documents, Checker checker, Driver
         Root root = request.root();
         return switch (request.action()) {
             case READ_PAGE -> readPage(root);
-            case PLACE_ORDER -> new Call(Operation.NEW_ORDER, placeOrder(root, false));
+            case PLACE_ORDER -> new Call(Operation.forOrder(root), placeOrder(root, false));
             case PATCH_PROFILE -> patchProfile(root);
             case UPDATE_CART -> updateCart(root);
         };

@@ -9,6 +9,7 @@ enum Operation {
     SELLER_PAGE,
     TOP_SELLER_PAGE,
     NEW_ORDER,
+    TOP_SELLER_ORDER,
     CART_PUT,
     CART_DELETE,
     PROFILE_PATCH,
@@ -18,7 +19,7 @@ enum Operation {
     static Operation forRequest(Request request) {
         return switch (request.action()) {
             case READ_PAGE -> forPage(request.root());
-            case PLACE_ORDER -> NEW_ORDER;
+            case PLACE_ORDER -> forOrder(request.root());
             case UPDATE_CART -> CART_PUT;
             case PATCH_PROFILE -> PROFILE_PATCH;
         };
@@ -26,6 +27,10 @@ enum Operation {
 
     static Operation forPage(Root root) {
         return root.equals(Root.TOP_SELLER) ? TOP_SELLER_PAGE : root.isSeller() ? SELLER_PAGE : SHOPPER_PAGE;
+    }
+
+    static Operation forOrder(Root root) {
+        return root.equals(Root.TOP_SELLER) ? TOP_SELLER_ORDER : NEW_ORDER;
     }
 
     boolean isWrite() {

@@ -16,25 +16,35 @@ import java.util.stream.Stream;
  * an offset from the end of the warm-up; requests with a negative offset count only as completions. Thread-safe.
  */
 final class Recorder {
-    private record Window(Latencies shopperPages, Latencies sellerPages, Latencies topSellerPages, Latencies writes) {
-        Latencies getLatencies(Operation operation) {
-            if (operation.isWrite()) {
-                return writes;
-            }
-            return operation == Operation.SHOPPER_PAGE ? shopperPages : sellerPages;
+    /** The latencies of one period, by groups of operations that overlap. */
+    static final class Period {
+        final Latencies shopperPages = new Latencies();
+        final Latencies sellerPages = new Latencies();
+        final Latencies topSellerPages = new Latencies();
+        final Latencies writes = new Latencies();
+        final Latencies topSellerWrites = new Latencies();
+        final Latencies otherWrites = new Latencies();
+
+        private List<Latencies> getGroups(Operation operation) {
+            return switch (operation) {
+                case SHOPPER_PAGE -> List.of(shopperPages);
+                case SELLER_PAGE -> List.of(sellerPages);
+                case TOP_SELLER_PAGE -> List.of(sellerPages, topSellerPages);
+                case TOP_SELLER_ORDER -> List.of(writes, topSellerWrites);
+                case NEW_ORDER, CART_PUT, CART_DELETE, PROFILE_PATCH, CHECKOUT -> List.of(writes, otherWrites);
+            };
         }
     }
 
     final LongAdder completedPageCount = new LongAdder();
     final LongAdder completedWriteCount = new LongAdder();
     final LongAdder failedCount = new LongAdder();
-    final Latencies writes = new Latencies();
-    final Latencies sellerPages = new Latencies();
+    final Period total = new Period();
     /** From the scheduled time to the send. It is part of every latency, and shows an overloaded generator. */
     final Latencies sendDelays = new Latencies();
 
     private final int windowSeconds;
-    private final List<Window> windows;
+    private final List<Period> windows;
     private final Map<Operation, Latencies> operations = new EnumMap<>(Operation.class);
     private final LongAdder shopperPageNodeCount = new LongAdder();
     private final LongAdder sellerPageNodeCount = new LongAdder();
@@ -42,8 +52,7 @@ final class Recorder {
 
     Recorder(int durationSeconds, int windowSeconds) {
         this.windowSeconds = windowSeconds;
-        this.windows = Stream.generate(
-                        () -> new Window(new Latencies(), new Latencies(), new Latencies(), new Latencies()))
+        this.windows = Stream.generate(Period::new)
                 .limit(Math.ceilDiv(durationSeconds, windowSeconds))
                 .toList();
         for (Operation operation : Operation.values()) {
@@ -57,16 +66,9 @@ final class Recorder {
         }
         sendDelays.recordScheduled();
         sendDelays.recordSuccess(sendDelayNanos);
-        getWindow(offsetNanos).getLatencies(operation).recordScheduled();
-        if (operation == Operation.TOP_SELLER_PAGE) {
-            getWindow(offsetNanos).topSellerPages.recordScheduled();
-        }
+        getWindow(offsetNanos).getGroups(operation).forEach(Latencies::recordScheduled);
+        total.getGroups(operation).forEach(Latencies::recordScheduled);
         getLatencies(operation).recordScheduled();
-        if (operation.isWrite()) {
-            writes.recordScheduled();
-        } else if (operation != Operation.SHOPPER_PAGE) {
-            sellerPages.recordScheduled();
-        }
     }
 
     void recordSuccess(Operation operation, long offsetNanos, long latencyNanos, int nodeCount) {
@@ -74,19 +76,14 @@ final class Recorder {
         if (offsetNanos < 0) {
             return;
         }
-        getWindow(offsetNanos).getLatencies(operation).recordSuccess(latencyNanos);
-        if (operation == Operation.TOP_SELLER_PAGE) {
-            getWindow(offsetNanos).topSellerPages.recordSuccess(latencyNanos);
-        }
+        getWindow(offsetNanos).getGroups(operation).forEach(group -> group.recordSuccess(latencyNanos));
+        total.getGroups(operation).forEach(group -> group.recordSuccess(latencyNanos));
         getLatencies(operation).recordSuccess(latencyNanos);
-        if (operation.isWrite()) {
-            writes.recordSuccess(latencyNanos);
-        } else if (operation != Operation.SHOPPER_PAGE) {
-            sellerPages.recordSuccess(latencyNanos);
-            sellerPageNodeCount.add(nodeCount);
-        } else {
+        if (operation == Operation.SHOPPER_PAGE) {
             shopperPageNodeCount.add(nodeCount);
             shopperPagesOverTwoNodesCount.add(nodeCount > 2 ? 1 : 0);
+        } else if (!operation.isWrite()) {
+            sellerPageNodeCount.add(nodeCount);
         }
     }
 
@@ -108,20 +105,22 @@ final class Recorder {
                         windows.get(index).shopperPages.summarize(),
                         windows.get(index).sellerPages.summarize(),
                         windows.get(index).topSellerPages.summarize(),
-                        windows.get(index).writes.summarize()))
+                        windows.get(index).writes.summarize(),
+                        windows.get(index).topSellerWrites.summarize(),
+                        windows.get(index).otherWrites.summarize()))
                 .toList();
     }
 
     Report.Locality summarizeLocality() {
         long shopperPageCount = getLatencies(Operation.SHOPPER_PAGE).summarize().getSuccessCount();
-        long sellerPageCount = sellerPages.summarize().getSuccessCount();
+        long sellerPageCount = total.sellerPages.summarize().getSuccessCount();
         return new Report.Locality(
                 shopperPageNodeCount.doubleValue() / Math.max(1, shopperPageCount),
                 sellerPageNodeCount.doubleValue() / Math.max(1, sellerPageCount),
                 shopperPagesOverTwoNodesCount.doubleValue() / Math.max(1, shopperPageCount));
     }
 
-    private Window getWindow(long offsetNanos) {
+    private Period getWindow(long offsetNanos) {
         return windows.get((int) (TimeUnit.NANOSECONDS.toSeconds(offsetNanos) / windowSeconds));
     }
 }

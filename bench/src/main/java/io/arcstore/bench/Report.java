@@ -36,9 +36,15 @@ public record Report(
         }
     }
 
-    /** The requests that were scheduled in one window of the measurement. {@code sellerPage} includes the top seller. */
+    /** The requests that were scheduled in one window of the measurement. {@code sellerPage} and {@code write} include the top seller. */
     public record Window(
-            int startSeconds, Latency shopperPage, Latency sellerPage, Latency topSellerPage, Latency write) {}
+            int startSeconds,
+            Latency shopperPage,
+            Latency sellerPage,
+            Latency topSellerPage,
+            Latency write,
+            Latency topSellerWrite,
+            Latency otherWrite) {}
 
     /** Mean nodes per successful page, and the fraction of shopper pages that contacted more than two. */
     public record Locality(double nodesPerRead, double nodesPerSellerRead, double readsOverTwoNodesFraction) {}
@@ -73,6 +79,8 @@ public record Report(
             double sellerPageP99Ms,
             double worstWindowSellerPageP99Ms,
             double writeP99Ms,
+            double topSellerWriteP99Ms,
+            double otherWriteP99Ms,
             double sendDelayP99Ms,
             long errorCount,
             @Nullable Long electionCount,
@@ -90,9 +98,11 @@ public record Report(
                     usage,
                     recorder.getLatencies(Operation.SHOPPER_PAGE).summarize().p99Ms,
                     getWorstP99Ms(windows, Window::shopperPage),
-                    recorder.sellerPages.summarize().p99Ms,
+                    recorder.total.sellerPages.summarize().p99Ms,
                     getWorstP99Ms(windows, Window::sellerPage),
-                    recorder.writes.summarize().p99Ms,
+                    recorder.total.writes.summarize().p99Ms,
+                    recorder.total.topSellerWrites.summarize().p99Ms,
+                    recorder.total.otherWrites.summarize().p99Ms,
                     recorder.sendDelays.summarize().p99Ms,
                     operations.values().stream().mapToLong(Latency::errorCount).sum(),
                     electionCount,

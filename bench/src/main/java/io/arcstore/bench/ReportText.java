@@ -20,7 +20,9 @@ final class ReportText {
         for (Report.Window window : measurement.windows()) {
             appendRow(text, window.startSeconds() + " s shopper_page", window.shopperPage());
             appendRow(text, window.startSeconds() + " s seller_page", window.sellerPage());
-            appendRow(text, window.startSeconds() + " s write", window.write());
+            appendRow(text, window.startSeconds() + " s top_seller_page", window.topSellerPage());
+            appendRow(text, window.startSeconds() + " s top_seller_write", window.topSellerWrite());
+            appendRow(text, window.startSeconds() + " s other_write", window.otherWrite());
         }
         appendSummary(text, report);
         return text.toString();
@@ -28,14 +30,14 @@ final class ReportText {
 
     static void appendHeader(Formatter text, String title) {
         text.format(
-                "%n%-22s %12s %9s %9s %9s %9s %9s%n",
+                "%n%-24s %12s %9s %9s %9s %9s %9s%n",
                 title, "count", "errors", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
     }
 
     static void appendRow(Formatter text, String label, Latency latency) {
         if (latency.count() > 0) {
             text.format(
-                    "%-22s %,12d %,9d %9.2f %9.2f %9.2f %9.2f%n",
+                    "%-24s %,12d %,9d %9.2f %9.2f %9.2f %9.2f%n",
                     label,
                     latency.count(),
                     latency.errorCount(),
@@ -54,6 +56,9 @@ final class ReportText {
         text.format(
                 "Page p99:       %.2f ms, %.2f ms in the worst window%n",
                 measurement.pageP99Ms(), measurement.worstWindowPageP99Ms());
+        text.format(
+                "Write p99:      %.2f ms for the top seller, %.2f ms for the other writes%n",
+                measurement.topSellerWriteP99Ms(), measurement.otherWriteP99Ms());
         text.format(
                 "Nodes per read: %.2f for shoppers, %.2f for sellers%n",
                 measurement.locality().nodesPerRead(), measurement.locality().nodesPerSellerRead());

@@ -49,13 +49,20 @@ class BenchmarkTest {
         assertThat(report.measurement().errorCount()).isZero();
         assertThat(report.measurement().locality().nodesPerRead()).isEqualTo(2);
         assertThat(report.measurement().operations().values()).allMatch(latency -> latency.count() > 0);
-        assertThat(report.toText()).contains("shopper_page", "seller_page", "checkout");
+        assertThat(report.toText()).contains("shopper_page", "seller_page", "checkout", "top_seller_write");
+        Report.Window window = report.measurement().windows().getFirst();
+        assertThat(window.topSellerWrite())
+                .isEqualTo(report.measurement().operations().get("top_seller_order"));
+        assertThat(window.topSellerWrite().count() + window.otherWrite().count())
+                .isEqualTo(window.write().count());
         assertThat(JsonMapper.shared().readTree(report.toJson()).propertyNames())
                 .contains(
                         "pages_per_second",
                         "page_p99_ms",
                         "worst_window_page_p99_ms",
                         "write_p99_ms",
+                        "top_seller_write_p99_ms",
+                        "other_write_p99_ms",
                         "error_count",
                         "wrong_answer_count",
                         "pages_per_server_cpu_second");
