@@ -63,5 +63,5 @@ which was then lost was undone in 3 of 3 runs, and a batch across partitions sta
 | Option | Result |
 |---|---|
 | Apply at most the effects that the participant has | It ended the crash, but also hid a planted bug that drops the effects of a successful prepare. |
-| **The same, only after a failed prepare** | Chosen. `AcceptedLossTest` reproduces the crash without it. The write is still undone; see [open-items.md](open-items.md#loss). |
+| **The same, only after a failed prepare** | Chosen then. `AcceptedLossTest` reproduced the crash without it. The write was still undone, until [logged-outcomes.md](logged-outcomes.md) replaced this. |
 | Treat a condition on a lost document as met | Not built. A refused write would then take effect. |

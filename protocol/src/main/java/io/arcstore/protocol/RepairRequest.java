@@ -51,4 +51,12 @@ public sealed interface RepairRequest extends Request {
     @Tag(1305)
     @Since(5)
     record SaveIntervals(long arcId, long fileId, int keyPrefix, List<Interval> intervals) implements RepairRequest {}
+
+    /**
+     * Makes the receiver save its unapplied writes from the first one that reads {@code lostIntervals}, and asks for the
+     * {@link RepairResponse.OutcomeList} of those entries.
+     */
+    @Tag(1306)
+    @Since(5)
+    record PrepareReplay(long arcId, long fileId, List<Interval> lostIntervals) implements RepairRequest {}
 }

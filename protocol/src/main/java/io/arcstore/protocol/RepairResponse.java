@@ -46,4 +46,9 @@ public sealed interface RepairResponse extends Response {
     @Tag(1304)
     @Since(5)
     record SavedFileList(List<SavedFile> files) implements RepairResponse {}
+
+    /** The outcomes in the log of one replica, and in the logs of the arcs that its unapplied splits create. */
+    @Tag(1305)
+    @Since(5)
+    record OutcomeList(List<LoggedOutcomes> logs) implements RepairResponse {}
 }

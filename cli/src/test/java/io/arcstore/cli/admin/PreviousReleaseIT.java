@@ -10,7 +10,9 @@ import io.arcstore.cli.TestCluster;
 import io.arcstore.cli.data.GatewayClient;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.NodeReport;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Release;
+import io.arcstore.routing.Operation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,11 +137,24 @@ class PreviousReleaseIT {
 
     private void finalizeUpgrade() throws IOException {
         cluster.run("token", "create", "prometheus", "--role=metrics").requireFailure(1, "cluster finalize-upgrade");
+        assertThat(countLoggedOutcomesAfterRefusal()).isZero();
         cluster.run("cluster", "finalize-upgrade").requireSuccess();
+        assertThat(countLoggedOutcomesAfterRefusal()).isPositive();
         cluster.run("token", "create", "prometheus", "--role=metrics").requireSuccess();
         assertThat(runPrevious("token", "list").requireSuccess()).contains("application");
         cluster.restartNodes(LAUNCHER, "n1", "n2");
         assertUpgradedNodes(ALL_NODES);
+    }
+
+    private long countLoggedOutcomesAfterRefusal() throws IOException {
+        try (ArcstoreClient client = cluster.connect()) {
+            assertThat(catchThrowable(() ->
+                            client.batch(List.of(Operation.check("users/absent").ifVersion(1)))))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
+            return client.getStatus().nodes().stream()
+                    .mapToLong(node -> node.getCounters().getOrDefault("logged_outcomes", 0L))
+                    .sum();
+        }
     }
 
     private void assertUpgradedNodes(String... expectedIds) throws IOException {

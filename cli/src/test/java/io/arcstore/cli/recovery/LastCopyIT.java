@@ -2,9 +2,13 @@ package io.arcstore.cli.recovery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.routing.Document;
+import io.arcstore.routing.Operation;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -16,14 +20,21 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After damage beyond parity, neither a repair nor an override destroys a readable document (P9). */
 class LastCopyIT {
     private static final String ORDERS = "users/1/orders";
     private static final int ORDER_COUNT = 200;
     private static final String DAMAGED_ORDER = ORDERS + "/150";
+    private static final String FIRST_ORDER = ORDERS + "/0";
+    private static final String LAST_ORDER = ORDERS + "/" + (ORDER_COUNT - 1);
+    private static final List<String> NODE_IDS = List.of("n1", "n2", "n3");
     private static final int BLOCK_BYTES = 4096;
 
     /** The writes of this many MiB exceed the retained log of a test node. */
@@ -81,6 +92,47 @@ class LastCopyIT {
         }
     }
 
+    /** With a split at 100, a participant has the checked order. With one at 180, the coordinator arc has it. */
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(ints = {100, 180})
+    void acceptedLossKeepsTheOutcomesOfReplayedBatches(@Nullable Integer splitOrderId) throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3)) {
+            storeOrders(cluster);
+            if (splitOrderId != null) {
+                cluster.run("split", ORDERS, "--at=" + splitOrderId).requireSuccess();
+                cluster.run("cluster", "wait").requireSuccess();
+            }
+            cluster.run("cluster", "stop").requireSuccess();
+            cluster.run("cluster", "start").requireSuccess();
+            long batchVersion;
+            try (ArcstoreClient client = cluster.connect()) {
+                Operation check = Operation.check(DAMAGED_ORDER);
+                long orderVersion = client.get(DAMAGED_ORDER).orElseThrow().getVersion();
+                batchVersion = client.batch(createBatch(check.ifVersion(orderVersion), "\"acknowledged\""));
+                assertThatThrownBy(() -> client.batch(createBatch(check.ifAbsent(), "\"refused\"")))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
+            }
+            for (String nodeId : NODE_IDS) {
+                cluster.signalNode(nodeId, "KILL");
+                damageOrder(cluster, nodeId);
+            }
+            startNodes(cluster);
+
+            cluster.run("cluster", "scrub", "--accept-loss").requireSuccess();
+
+            try (ArcstoreClient client = cluster.connect()) {
+                assertThat(client.get(DAMAGED_ORDER)).isEmpty();
+                for (String coordinate : List.of(FIRST_ORDER, LAST_ORDER)) {
+                    Document order = client.get(coordinate).orElseThrow();
+                    assertThat(order.getJson()).asString(UTF_8).isEqualTo("\"acknowledged\"");
+                    assertThat(order.getVersion()).isEqualTo(batchVersion);
+                }
+            }
+            assertThat(cluster.run("cluster", "scrub").requireSuccess()).contains("Checksum mismatches: 0.");
+        }
+    }
+
     @Test
     void acceptedLogLossSavesTheWritesAfterTheLostOne() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 1)) {
@@ -105,6 +157,13 @@ class LastCopyIT {
 
             importSavedFiles(cluster, "n1", output);
         }
+    }
+
+    private static List<Operation> createBatch(Operation check, String json) {
+        return List.of(
+                check,
+                Operation.put(FIRST_ORDER, json.getBytes(UTF_8)),
+                Operation.put(LAST_ORDER, json.getBytes(UTF_8)));
     }
 
     /** Compression leaves the random text as it is, so a search finds it in a table. */
@@ -157,7 +216,7 @@ class LastCopyIT {
 
     /** Unlike {@code cluster start}, it does not wait for the arcs. */
     private static void startNodes(TestCluster cluster) {
-        for (String nodeId : List.of("n1", "n2", "n3")) {
+        for (String nodeId : NODE_IDS) {
             cluster.run("cluster", "start-node", nodeId).requireSuccess();
         }
     }

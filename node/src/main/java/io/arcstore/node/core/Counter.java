@@ -26,6 +26,8 @@ public enum Counter {
     DEDUPLICATED_WRITES,
     /** Writes that the leader evaluated, and logged as their effects. */
     RESOLVED_WRITES,
+    /** Outcomes of entries that read documents, which this node logged in a second entry. */
+    LOGGED_OUTCOMES,
     /** Times that an arc evicted unexpired write results to bound memory. */
     RESULT_TRIMS,
     LEADERSHIPS_GAINED,
@@ -55,6 +57,8 @@ public enum Counter {
     REPAIRED_DOCUMENTS,
     /** Key ranges without a current copy that an operator has emptied. */
     EMPTIED_RANGES,
+    /** Replayed writes that had no effect, because they read an emptied range and no log had their outcome. */
+    UNDECIDABLE_WRITES,
     /** Completed reads of all files of the document store. */
     FILE_VERIFICATIONS,
     /** Files that those reads found damaged, and tables that parity had restored before them. */

@@ -56,7 +56,7 @@ final class Participant {
         if (command instanceof Command.PrepareTransaction prepare) {
             prepareOnce(replica, prepare, responder);
         } else {
-            replica.propose(root.getRootHash(), command, outcome -> responder.accept(toResponse(arcId, root, outcome)));
+            replica.propose(root.getRootHash(), command, outcome -> sendOutcome(replica, root, outcome, responder));
         }
     }
 
@@ -67,7 +67,7 @@ final class Participant {
         if (prepared != null
                 && prepared.id().equals(key.id())
                 && machine.getArc().extent().equals(key.extent())) {
-            responder.accept(new Response.PrepareResponse(prepared.prepareResult()));
+            sendOutcome(replica, key.id().root(), new Outcome.Voted(prepared.prepareResult()), responder);
         } else if (prepare.writes().isEmpty() && !pendingPrepares.containsKey(key)) {
             responder.accept(Response.ErrorResponse.of(
                     ErrorCode.NOT_FOUND, "the leader of arc " + key.arcId() + " has changed"));
@@ -76,13 +76,13 @@ final class Participant {
         } else {
             PendingPrepare pending = proposeUnlessPending(replica, key, prepare);
             // The callback must not retain the mutations.
-            replica.await(
-                    () -> pending.outcome != null,
-                    context.getNanos() + VOTE_WAIT_NANOS,
-                    () -> responder.accept(toResponse(
-                            key.arcId(),
-                            key.id().root(),
-                            Objects.requireNonNullElseGet(pending.outcome, () -> describeDelay(replica)))));
+            replica.await(() -> pending.outcome != null, context.getNanos() + VOTE_WAIT_NANOS, () -> {
+                if (pending.outcome == null) {
+                    responder.accept(toResponse(key.arcId(), key.id().root(), describeDelay(replica)));
+                } else {
+                    sendOutcome(replica, key.id().root(), pending.outcome, responder);
+                }
+            });
         }
     }
 
@@ -105,6 +105,10 @@ final class Participant {
         return replica.isApplyingLargeEntry()
                 ? new Outcome.Completed()
                 : new Outcome.Refused(ErrorCode.UNAVAILABLE, "arc " + replica.getArcId() + " has not voted yet", false);
+    }
+
+    private void sendOutcome(ArcReplica replica, Position root, Outcome outcome, Consumer<Response> responder) {
+        replica.confirmOutcome(outcome, confirmed -> responder.accept(toResponse(replica.getArcId(), root, confirmed)));
     }
 
     private Response toResponse(long arcId, Position root, Outcome outcome) {

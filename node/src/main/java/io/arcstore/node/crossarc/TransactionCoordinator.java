@@ -9,6 +9,7 @@ import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PartitionRequest;
@@ -53,7 +54,7 @@ final class TransactionCoordinator {
         }
         Transactions.Coordinated transaction = machine.getTransactions().coordinated();
         if (transaction != null && activeArcIds.add(arcId)) {
-            context.scheduler().defer(new Phase(replica, machine, transaction)::callParticipants);
+            context.scheduler().defer(new Phase(replica, machine, transaction)::startPhase);
         }
     }
 
@@ -78,7 +79,22 @@ final class TransactionCoordinator {
             this.coordinatorExtent = machine.getArc().extent();
         }
 
-        void callParticipants() {
+        /** No participant may learn a decision before the log has the outcome on which it rests. */
+        void startPhase() {
+            if (!transaction.isDecided()) {
+                callParticipants();
+                return;
+            }
+            replica.confirmOutcome(new Outcome.Completed(), outcome -> {
+                if (outcome instanceof Outcome.Completed) {
+                    callParticipants();
+                } else {
+                    endPhase();
+                }
+            });
+        }
+
+        private void callParticipants() {
             router.learnSplit(machine);
             List<Arc> participants = router.findPartitions(transaction.id().root());
             // A deposed leader must not prepare a participant that was split from the coordinator arc after the

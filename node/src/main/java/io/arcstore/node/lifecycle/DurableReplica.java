@@ -114,6 +114,10 @@ public final class DurableReplica {
         }
     }
 
+    public boolean isAwaitingSplit() {
+        return state == ReplicaState.AWAITING_SPLIT;
+    }
+
     public @Nullable SplitOrigin findOrigin() {
         return descriptor.origin();
     }

@@ -11,23 +11,24 @@ import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.node.state.WorkingSet;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.topology.ControllerStore;
-import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.LoggedOutcomes;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse.IntervalContents;
+import io.arcstore.protocol.RepairResponse.OutcomeList;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.FormatVersions;
-import io.arcstore.raft.RaftLog;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -38,7 +39,8 @@ import java.util.function.Consumer;
  *   <li>Every owner freezes its replica durably. None can then acknowledge a write that depends on a document which is lost here.
  *   <li>The salvage ends unless this replica has the highest applied index, so that it has every outcome that an owner knows.
  *   <li>It fills its damaged intervals from the owners whose content of them is intact and valid at that index.
- *   <li>Every owner saves what it can read of the remaining intervals. Only then does this replica empty them.
+ *   <li>Every owner saves what it can read of the remaining intervals, and its unapplied writes that may depend on them.
+ *   <li>This replica empties them, and stores the outcomes from the most current log, by which it will apply those writes.
  *   <li>It flushes and unfreezes. The other owners stay frozen until they have its snapshot.
  * </ol>
  *
@@ -51,14 +53,12 @@ final class ArcSalvage {
     private final Counters counters;
     private final TopologyCache topology;
     private final OwnerCalls owners;
-    private final DocumentSaver saver;
 
-    ArcSalvage(BufferedStore store, Counters counters, TopologyCache topology, OwnerCalls owners, DocumentSaver saver) {
+    ArcSalvage(BufferedStore store, Counters counters, TopologyCache topology, OwnerCalls owners) {
         this.store = store;
         this.counters = counters;
         this.topology = topology;
         this.owners = owners;
-        this.saver = saver;
     }
 
     /** {@code callback} gets an error, or {@link Response.Done} also if another owner must do the salvage. */
@@ -165,31 +165,35 @@ final class ArcSalvage {
             } else {
                 callOwners(
                         new RepairRequest.SaveIntervals(replica.getArcId(), fileId, keyPrefix, lost),
-                        () -> emptyIntervals(missing));
+                        () -> prepareReplay(lost));
             }
         }
 
-        /** An earlier process may have acknowledged an unapplied write that reads a lost document. It and all later writes are saved first. */
-        private void emptyIntervals(IntervalSet lost) {
-            List<Mutation> undecidable = new ArrayList<>();
-            RaftLog log = replica.getRaft().getLog();
-            UnappliedWrites.forEachWrite(machine, log, log.getLastIndex(), write -> {
-                if (!undecidable.isEmpty()
-                        || write.stream()
-                                .anyMatch(mutation -> WorkingSet.readsDocument(mutation)
-                                        && lost.findContaining(mutation.position()) != null)) {
-                    undecidable.addAll(write);
+        private void prepareReplay(List<Interval> lost) {
+            owners.callOwners(
+                    replica,
+                    new RepairRequest.PrepareReplay(replica.getArcId(), fileId, lost),
+                    STEP_TIMEOUT_NANOS,
+                    responses -> continueAfter(responses.values(), () -> emptyIntervals(lost, responses.values())));
+        }
+
+        /** The most current log of an arc holds all its committed entries. The state is durable no later than the deletion. */
+        private void emptyIntervals(List<Interval> lost, Collection<Response> responses) {
+            Map<Long, LoggedOutcomes> logsByArcId = new TreeMap<>();
+            for (Response response : responses) {
+                for (LoggedOutcomes log :
+                        response.requireType(OutcomeList.class).logs()) {
+                    logsByArcId.merge(
+                            log.arcId(),
+                            log,
+                            (first, second) -> second.logEnd().isAfter(first.logEnd()) ? second : first);
                 }
-            });
-            saver.saveMutations(
-                    replica.getArcId(),
-                    fileId,
-                    undecidable,
-                    response -> continueAfter(List.of(response), () -> {
-                        replaceIntervals(lost.toList(), List.of());
-                        counters.add(Counter.EMPTIED_RANGES, lost.toList().size());
-                        salvageNextMarks();
-                    }));
+            }
+            machine.getOutcomes().beginReplay(lost, List.copyOf(logsByArcId.values()));
+            machine.scheduleStore();
+            replaceIntervals(lost, List.of());
+            counters.add(Counter.EMPTIED_RANGES, lost.size());
+            salvageNextMarks();
         }
 
         /** Replaces whole intervals, so that a deleted document stays absent. */

@@ -4,7 +4,6 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.store.BufferedStore;
-import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Response;
@@ -39,12 +38,13 @@ final class DocumentSaver {
         store.readSnapshot(view -> runFileTask(() -> appendDocuments(view, request)), responder);
     }
 
-    /** {@code mutations} are in log order. */
-    void saveMutations(long arcId, long fileId, List<Mutation> mutations, Consumer<Response> responder) {
+    /** Saves the affected mutations of {@code reader}, and then answers with its outcomes. */
+    void saveMutations(RepairRequest.PrepareReplay request, UnappliedLogReader reader, Consumer<Response> responder) {
         store.computeOffLoop(
                 () -> runFileTask(() -> {
-                    new MutationSaver(files, arcId, fileId, /* isPending= */ false).saveEarlierMutations(mutations);
-                    return new Response.Done();
+                    new MutationSaver(files, request.arcId(), request.fileId(), /* isPending= */ false)
+                            .saveEarlierMutations(reader.getAffectedMutations());
+                    return new RepairResponse.OutcomeList(reader.getLogs());
                 }),
                 responder);
     }

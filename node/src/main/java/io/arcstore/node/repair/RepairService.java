@@ -3,6 +3,7 @@ package io.arcstore.node.repair;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Placement;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
@@ -42,7 +43,7 @@ public final class RepairService {
                 new DamageDetector(context.store(), context.counters(), replicas),
                 owners,
                 snapshotReceiver,
-                new ArcSalvage(context.store(), context.counters(), context.topology(), owners, saver));
+                new ArcSalvage(context.store(), context.counters(), context.topology(), owners));
         this.scrubber = new Scrubber(context, replicas);
         this.disconnectedWrites = new DisconnectedWrites(replicas, savedFiles, context.scheduler());
     }
@@ -76,6 +77,12 @@ public final class RepairService {
             case RepairRequest.ConfirmSplit _ -> responder.accept(new Response.Done());
             case RepairRequest.FreezeReplica freeze -> freezeReplica(freeze.arcId(), responder);
             case RepairRequest.SaveIntervals save -> saver.saveIntervals(save, responder);
+            case RepairRequest.PrepareReplay prepare -> {
+                UnappliedLogReader reader =
+                        new UnappliedLogReader(replicas, IntervalSet.copyOf(prepare.lostIntervals()));
+                reader.readReplica(prepare.arcId());
+                saver.saveMutations(prepare, reader, responder);
+            }
             case RepairRequest.ReportDivergence report -> {
                 markDivergence(report);
                 responder.accept(new Response.Done());

@@ -22,19 +22,19 @@ final class UnappliedWrites {
     static IntervalSet collectIntervals(ArcStateMachine machine, RaftLog log, long lastIndex) {
         IntervalSet written = new IntervalSet();
         if (lastIndex > machine.getAppliedIndex()) {
-            forEachWrite(
-                    machine,
-                    log,
-                    lastIndex,
-                    mutations -> mutations.stream()
-                            .filter(mutation -> mutation.kind() != Mutation.Kind.CHECK)
-                            .forEach(mutation -> written.add(mutation.getInterval())));
+            Consumer<List<Mutation>> collector = mutations -> mutations.stream()
+                    .filter(mutation -> mutation.kind() != Mutation.Kind.CHECK)
+                    .forEach(mutation -> written.add(mutation.getInterval()));
+            forEachOpenWrite(machine, collector);
+            for (long index = machine.getAppliedIndex() + 1; index <= lastIndex; index++) {
+                listWrites(log.getEntry(index)).forEach(collector);
+            }
         }
         return written;
     }
 
-    /** Visits the writes of the open transactions, and those of the unapplied entries up to {@code lastIndex}. */
-    static void forEachWrite(ArcStateMachine machine, RaftLog log, long lastIndex, Consumer<List<Mutation>> visitor) {
+    /** Visits the writes of the open transactions. */
+    static void forEachOpenWrite(ArcStateMachine machine, Consumer<List<Mutation>> visitor) {
         Transactions open = machine.getTransactions();
         if (open.coordinated() != null) {
             open.coordinated().getMutations().forEach(visitor);
@@ -42,17 +42,15 @@ final class UnappliedWrites {
         if (open.prepared() != null) {
             open.prepared().effects().forEach(visitor);
         }
-        for (long index = machine.getAppliedIndex() + 1; index <= lastIndex; index++) {
-            listWrites(log.getEntry(index)).forEach(visitor);
-        }
+    }
+
+    static List<List<Mutation>> listWrites(Entry entry) {
+        return entry.command().length == 0 ? List.of() : listWrites(Command.CODEC.decode(entry.command()));
     }
 
     /** The decision and the finish of a transaction write only what its beginning and its preparation name. */
-    static List<List<Mutation>> listWrites(Entry entry) {
-        if (entry.command().length == 0) {
-            return List.of();
-        }
-        return switch (Command.CODEC.decode(entry.command())) {
+    static List<List<Mutation>> listWrites(Command command) {
+        return switch (command) {
             case Command.ApplyWrite apply -> List.of(apply.write().mutations());
             case Command.BeginTransaction begin ->
                 begin.writes().stream().map(Request.Write::mutations).toList();
@@ -67,6 +65,7 @@ final class UnappliedWrites {
                     Command.SplitArc _,
                     Command.EvictResults _,
                     Command.TrimResults _,
+                    Command.RecordOutcomes _,
                     Command.BeginComparison _ -> List.of();
         };
     }

@@ -161,7 +161,7 @@ final class Applier {
                 index++) {
             Entry entry = log.getEntry(index);
             Command command = replica.decodeCommand(index, entry);
-            boolean isWrite = command instanceof Command.ApplyWrite;
+            boolean isWrite = Command.isPlainWrite(command);
             if (isWrite || run.isEmpty()) {
                 run.add(new DecodedEntry(entry, command));
             }

@@ -16,6 +16,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.node.state.OutcomeTracker;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
@@ -41,6 +42,15 @@ public final class ArcReplica {
     /** The bytes of unapplied entries beyond which a leader refuses writes and a follower drops appends. */
     private static final long MAX_UNAPPLIED_BYTES = 24 << 20;
 
+    /** Any key other than {@link Entry#ALL_KEYS}, so that reads on followers do not wait for the entry. */
+    static final long NO_ROOT_KEY = ~Entry.ALL_KEYS;
+
+    /** The entry with the outcomes can follow the largest patches, whose evaluation takes seconds. */
+    private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final Outcome UNLOGGED_OUTCOME =
+            new Outcome.Refused(ErrorCode.OUTCOME_UNKNOWN, "the leader could not log the outcome of the write", false);
+
     private static final int MAX_WAITERS = 4096;
     private static final long SUSPENSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -51,6 +61,7 @@ public final class ArcReplica {
     private final RaftNode raft;
     private final Proposals proposals = new Proposals();
     private final Waiters waiters = new Waiters();
+    private final OutcomeProposer outcomeProposer;
     private @Nullable ArcStateMachine machine;
     private @Nullable Applier applier;
     private @Nullable Placement placement;
@@ -86,6 +97,7 @@ public final class ArcReplica {
                 new Voter(context.nodeId(), durable.getIncarnationId()),
                 durable.getLog(),
                 new ArcRaftHost(this, replicas, context));
+        this.outcomeProposer = new OutcomeProposer(this, context);
         this.machine = machine;
         this.applier = machine == null ? null : createApplier(machine);
     }
@@ -184,6 +196,28 @@ public final class ArcReplica {
         } else {
             waiters.add(condition, deadlineNanos, task);
             replicas.startTicking(this);
+        }
+    }
+
+    /**
+     * Passes {@code outcome} to {@code callback} once the outcomes of all entries applied so far are logged, which is usually at once.
+     * After a timeout or the loss of the leadership, it passes OUTCOME_UNKNOWN instead.
+     */
+    public void confirmOutcome(Outcome outcome, Consumer<Outcome> callback) {
+        ArcStateMachine applied = machine;
+        if (applied == null) {
+            callback.accept(UNLOGGED_OUTCOME);
+            return;
+        }
+        OutcomeTracker outcomes = applied.getOutcomes();
+        long index = applied.getAppliedIndex();
+        if (outcomes.isLoggedThrough(index)) {
+            callback.accept(outcome);
+        } else {
+            await(
+                    () -> outcomes.isLoggedThrough(index) || !raft.isLeader(),
+                    context.getNanos() + OUTCOME_TIMEOUT_NANOS,
+                    () -> callback.accept(outcomes.isLoggedThrough(index) ? outcome : UNLOGGED_OUTCOME));
         }
     }
 
@@ -350,6 +384,7 @@ public final class ArcReplica {
         }
         if (machine != null) {
             durable.clearLostEntriesIfAdmitted(context.nodeId(), machine.getMembership());
+            outcomeProposer.proposeOutcomes(machine.getOutcomes());
             proposePlacementOperation(machine);
             raft.compactLog(machine.getAppliedIndex(), false);
         }
@@ -372,7 +407,7 @@ public final class ArcReplica {
 
     void onApplied(Entry entry, @Nullable Command command, Outcome outcome) {
         ArcStateMachine applied = Objects.requireNonNull(machine);
-        boolean isPlainWrite = command instanceof Command.ApplyWrite;
+        boolean isPlainWrite = Command.isPlainWrite(command);
         if (!isPlainWrite) {
             // Reads on the followers wait for these entries, so their commit is announced at once.
             List.copyOf(raft.getFollowerIds()).forEach(raft::contactFollower);

@@ -193,6 +193,10 @@ public final class ReplicaRegistry {
                 replica.setPlacement(placement);
             }
         }
+        if (delta.cluster() != null) {
+            // A finalization lets the leaders start to log outcomes.
+            getAll().forEach(ArcReplica::markDirty);
+        }
         deleteUnplacedReplicas();
     }
 

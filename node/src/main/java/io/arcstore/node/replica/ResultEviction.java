@@ -3,7 +3,6 @@ package io.arcstore.node.replica;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
-import io.arcstore.raft.Entry;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,9 +14,6 @@ public final class ResultEviction {
 
     /** The heap that one result takes, with its index and unused capacity. */
     private static final int RESULT_BYTES = 128;
-
-    /** Any key other than {@link Entry#ALL_KEYS}, so that reads on followers do not wait for the entry. */
-    private static final long ENTRY_KEY = ~Entry.ALL_KEYS;
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
@@ -57,10 +53,10 @@ public final class ResultEviction {
                 continue;
             }
             if (machine.getResults().getRequestCount() > trimmedCount) {
-                replica.propose(ENTRY_KEY, new Command.TrimResults(trimmedCount), outcome -> {});
+                replica.propose(ArcReplica.NO_ROOT_KEY, new Command.TrimResults(trimmedCount), outcome -> {});
             }
             if (machine.getResults().isEvictionDue(command)) {
-                replica.propose(ENTRY_KEY, command, outcome -> {});
+                replica.propose(ArcReplica.NO_ROOT_KEY, command, outcome -> {});
             }
         }
     }

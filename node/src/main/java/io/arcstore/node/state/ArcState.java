@@ -1,8 +1,11 @@
 package io.arcstore.node.state;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.raft.Membership;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The stored form of an {@link ArcStateMachine}, without its documents and deduplication entries. */
 public record ArcState(
@@ -14,7 +17,8 @@ public record ArcState(
         long evictedIndex,
         long evictedKeyIndex,
         List<Arc> lastSplitChildren,
-        Transactions transactions) {
+        Transactions transactions,
+        @OptionalField(1) @Since(5) OutcomeTracker.@Nullable State outcomes) {
     /** Returns the state of an arc that is created with the cluster. */
     public static ArcState createInitial(Arc arc) {
         return new ArcState(
@@ -26,7 +30,8 @@ public record ArcState(
                 0,
                 0,
                 List.of(),
-                Transactions.NONE);
+                Transactions.NONE,
+                arc.id() == Arc.CONTROLLER_ID ? null : OutcomeTracker.State.INITIAL);
     }
 
     /** Returns the first states of the child arcs if the last applied entry has split the arc, or else none. */
@@ -42,7 +47,8 @@ public record ArcState(
                         evictedIndex,
                         evictedKeyIndex,
                         List.of(),
-                        transactions))
+                        transactions,
+                        outcomes == null ? null : outcomes.createChildState()))
                 .toList();
     }
 }

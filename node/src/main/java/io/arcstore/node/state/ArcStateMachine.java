@@ -4,6 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Fence;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
 import io.arcstore.model.StoredDocument;
@@ -47,6 +48,7 @@ public final class ArcStateMachine {
 
     private final WriteSample writeSample = new WriteSample();
     private final TransactionRules transactionRules;
+    private final OutcomeTracker outcomes;
     private Keyspace keyspace;
     private Arc arc;
     private Membership membership;
@@ -74,6 +76,7 @@ public final class ArcStateMachine {
         this.appliedIndex = state.appliedIndex();
         this.appliedTerm = state.appliedTerm();
         this.lastVersion = state.lastVersion();
+        this.outcomes = new OutcomeTracker(arc.id(), state.outcomes());
         this.transactionRules = new TransactionRules(this, state.transactions());
     }
 
@@ -87,7 +90,8 @@ public final class ArcStateMachine {
                 results.getEvictedIndex(),
                 results.getEvictedKeyIndex(),
                 lastSplitChildren,
-                getTransactions());
+                getTransactions(),
+                outcomes.getState());
     }
 
     public Arc getArc() {
@@ -113,6 +117,10 @@ public final class ArcStateMachine {
 
     public DeduplicationTable getResults() {
         return results;
+    }
+
+    public OutcomeTracker getOutcomes() {
+        return outcomes;
     }
 
     public Transactions getTransactions() {
@@ -165,10 +173,11 @@ public final class ArcStateMachine {
                     arc.extent());
         } else if (command instanceof Command.SealInterval seal) {
             workingSet.requireLastPosition(seal.interval());
-        } else if (command instanceof SplitArc splitArc
-                && splitArc.split() instanceof Split.StripeSplit split
-                && !SplitExtents.getStripedCollection(arc.extent(), split).isEmpty()) {
-            workingSet.requireLastPosition(SplitExtents.getStripedCollection(arc.extent(), split));
+        } else if (command instanceof SplitArc splitArc) {
+            Interval collection = findStripedCollection(splitArc.split());
+            if (collection != null) {
+                workingSet.requireLastPosition(collection);
+            }
         }
     }
 
@@ -177,6 +186,7 @@ public final class ArcStateMachine {
      * exceeds the limits of {@code workingSet}.
      */
     public @Nullable Outcome apply(Entry entry, @Nullable Command command, WorkingSet workingSet) {
+        outcomes.endReplayBefore(appliedIndex + 1);
         Outcome outcome;
         try {
             outcome = switch (command) {
@@ -189,6 +199,10 @@ public final class ArcStateMachine {
                 case Command.TrimResults trim -> {
                     counters.increment(Counter.RESULT_TRIMS);
                     results.trimRequestIds(trim.maxCount(), appliedIndex + 1);
+                    yield new Outcome.Completed();
+                }
+                case Command.RecordOutcomes record -> {
+                    outcomes.applyRecord(record);
                     yield new Outcome.Completed();
                 }
                 case Command.BeginComparison _ -> new Outcome.Completed();
@@ -347,12 +361,22 @@ public final class ArcStateMachine {
         if (early != null) {
             return early;
         }
-        Evaluation evaluation = workingSet.evaluateWrites(List.of(write.mutations()), arc.extent());
+        Evaluation evaluation =
+                outcomes.decideWrites(appliedIndex + 1, List.of(write.mutations()), arc.extent(), workingSet);
         if (evaluation.failure() != null) {
+            skipVersionsIfUndecidable(evaluation, lastVersion + 1);
             return recordFailure(write.id(), apply.timeMillis(), evaluation.failure());
         }
         applyEffects(evaluation.effects().getFirst(), lastVersion + 1, workingSet);
         return recordResult(write.id(), apply.timeMillis(), new Outcome.Applied(lastVersion));
+    }
+
+    /** Undecidable writes may once have taken the versions up to {@code maxVersion}, which must not name other contents. */
+    void skipVersionsIfUndecidable(Evaluation evaluation, long maxVersion) {
+        if (evaluation.failure() != null && evaluation.failure().code() == ErrorCode.OUTCOME_UNKNOWN) {
+            lastVersion = Math.max(lastVersion, maxVersion);
+            counters.increment(Counter.UNDECIDABLE_WRITES);
+        }
     }
 
     Outcome recordFailure(RequestId id, long timeMillis, PrepareResult.Failure failure) {
@@ -409,7 +433,9 @@ public final class ArcStateMachine {
             return new Outcome.Completed();
         }
         long splitIndex = appliedIndex + 1;
-        List<Extent> extents = SplitExtents.divide(arc.extent(), split, workingSet.getLastPosition());
+        Position lastPosition =
+                findStripedCollection(split) == null ? null : outcomes.decideLastPosition(splitIndex, workingSet);
+        List<Extent> extents = SplitExtents.divide(arc.extent(), split, lastPosition);
         List<Arc> childArcs = new ArrayList<>();
         for (Extent extent : extents.subList(1, extents.size())) {
             childArcs.add(arc.createChildArc(split.firstArcId() + childArcs.size(), extent, splitIndex, split.epoch()));
@@ -420,6 +446,14 @@ public final class ArcStateMachine {
         counters.increment(Counter.SPLITS);
 
         return new Outcome.Completed();
+    }
+
+    /** Returns the non-empty interval on whose highest position {@code split} depends, or null. */
+    private @Nullable Interval findStripedCollection(Split split) {
+        Interval collection = split instanceof Split.StripeSplit stripeSplit
+                ? SplitExtents.getStripedCollection(arc.extent(), stripeSplit)
+                : null;
+        return collection == null || collection.isEmpty() ? null : collection;
     }
 
     /** Adds the state of the arc to the open batch. */

@@ -5,8 +5,10 @@ import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.protocol.Decision;
+import io.arcstore.protocol.EntryOutcome;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Request;
@@ -14,10 +16,16 @@ import io.arcstore.protocol.TransactionId;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Voter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The content of a log entry. */
 public sealed interface Command {
     Codec<Command> CODEC = Codec.of(Command.class);
+
+    /** Returns whether {@code command} is a write of one arc or its outcome, which change neither the arc nor a transaction. */
+    static boolean isPlainWrite(@Nullable Command command) {
+        return command instanceof ApplyWrite || command instanceof RecordOutcomes;
+    }
 
     /**
      * A write of a client that lies in one arc.
@@ -78,4 +86,9 @@ public sealed interface Command {
     /** Makes every later version exceed {@code minVersion}, if the arc still has {@code extent}. */
     @Tag(21320)
     record AdvanceVersion(Extent extent, long minVersion) implements Command {}
+
+    /** Makes the ascending {@code outcomes} of earlier entries durable; see {@link OutcomeTracker}. */
+    @Tag(1301)
+    @Since(5)
+    record RecordOutcomes(List<EntryOutcome> outcomes) implements Command {}
 }

@@ -26,7 +26,8 @@ public final class DeduplicationTable {
             ErrorCode.NOT_FOUND,
             ErrorCode.TOO_LARGE,
             ErrorCode.DRAINING,
-            ErrorCode.UNAVAILABLE);
+            ErrorCode.UNAVAILABLE,
+            ErrorCode.OUTCOME_UNKNOWN);
 
     private static final long REQUEST_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
     /** The promised 10 minutes, and 2 for clock skew. */
@@ -78,7 +79,10 @@ public final class DeduplicationTable {
             return new Outcome.Applied(result);
         }
         ErrorCode code = FAILURE_CODES.get((int) (-1 - result));
-        return new Outcome.Refused(code, "an earlier attempt of this write was refused with " + code, true);
+        String message = code == ErrorCode.OUTCOME_UNKNOWN
+                ? "a document of this write " + MutationEvaluator.LOST_DOCUMENT_MESSAGE
+                : "an earlier attempt of this write was refused with " + code;
+        return new Outcome.Refused(code, message, true);
     }
 
     /** Records the result of the entry at {@code index}, and evicts results that are too old or too many. */

@@ -24,15 +24,21 @@ public final class MutationEvaluator {
     /** The version of a document that an earlier mutation of the same write has stored. No condition names it. */
     private static final long PENDING_VERSION = Long.MIN_VALUE;
 
+    static final String LOST_DOCUMENT_MESSAGE =
+            "is in a range that 'arcstore cluster scrub --accept-loss' emptied, and no log has the outcome of the write; see the saved files";
+
     private final Function<Position, Document> documentReader;
     private final IntPredicate mergeLimit;
+    private final IntervalSet lostIntervals;
     private final NavigableMap<Position, Document> pendingDocuments = new TreeMap<>();
     private final IntervalSet deletedSubtrees = new IntervalSet();
     private final List<List<Mutation>> effects = new ArrayList<>();
     private long patchedBytes;
+    private boolean hasReadDocuments;
 
     /** {@code effects} are the puts and deletes of each write before the one that fails. */
-    record Evaluation(List<List<Mutation>> effects, PrepareResult.@Nullable Failure failure) {}
+    record Evaluation(
+            List<List<Mutation>> effects, PrepareResult.@Nullable Failure failure, boolean hasReadDocuments) {}
 
     /** {@code json} is null if the document is absent or only its version is loaded. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -53,10 +59,14 @@ public final class MutationEvaluator {
         }
     }
 
-    /** {@code mergeLimit} is asked before each merge, with the bytes of the document and the patch. */
-    MutationEvaluator(Function<Position, Document> documentReader, IntPredicate mergeLimit) {
+    /**
+     * {@code mergeLimit} is asked before each merge, with the bytes of the document and the patch. A mutation that reads an absent
+     * document in {@code lostIntervals} fails with OUTCOME_UNKNOWN.
+     */
+    MutationEvaluator(Function<Position, Document> documentReader, IntPredicate mergeLimit, IntervalSet lostIntervals) {
         this.documentReader = documentReader;
         this.mergeLimit = mergeLimit;
+        this.lostIntervals = lostIntervals;
     }
 
     /** Returns an upper bound of the heap that decoding and evaluating mutations of {@code mutationBytes} takes. */
@@ -79,28 +89,43 @@ public final class MutationEvaluator {
                     String message = describePosition(mutation.position()) + " " + failure.getMessage();
                     effects.removeLast();
                     return new Evaluation(
-                            effects, new PrepareResult.Failure(mutationIndex, failure.getCode(), message));
+                            effects,
+                            new PrepareResult.Failure(mutationIndex, failure.getCode(), message),
+                            hasReadDocuments);
                 }
                 mutationIndex++;
             }
         }
-        return new Evaluation(effects, null);
+        return new Evaluation(effects, null, hasReadDocuments);
     }
 
-    /** Evaluates writes whose conditions held when they were prepared. It skips the patch of a document that is lost since. */
+    /** Evaluates writes that have succeeded before, without their conditions. It skips a patch whose document is lost since. */
     Evaluation evaluateDecidedWrites(List<List<Mutation>> writes, Extent extent) {
         for (List<Mutation> mutations : writes) {
             effects.add(new ArrayList<>());
             for (Mutation mutation : mutations) {
-                Position position = mutation.position();
-                if (mutation.kind() != Mutation.Kind.PATCH
-                        || (extent.contains(position) && getDocument(position).version() != Mutation.ABSENT)) {
+                try {
                     evaluateMutation(
-                            new Mutation(mutation.kind(), position, mutation.json(), Mutation.ANY_VERSION), extent);
+                            new Mutation(mutation.kind(), mutation.position(), mutation.json(), Mutation.ANY_VERSION),
+                            extent);
+                } catch (ArcstoreException _) {
+                    // Only a patch can fail, and only after an accepted loss, whose salvage has saved it.
                 }
             }
         }
-        return new Evaluation(effects, null);
+        return new Evaluation(effects, null, hasReadDocuments);
+    }
+
+    /** Returns how many of {@code writes} precede the one with {@code failure}. */
+    static int countValidWrites(List<List<Mutation>> writes, PrepareResult.@Nullable Failure failure) {
+        int mutationCount = 0;
+        for (int index = 0; index < writes.size(); index++) {
+            mutationCount += writes.get(index).size();
+            if (failure != null && failure.mutationIndex() < mutationCount) {
+                return index;
+            }
+        }
+        return writes.size();
     }
 
     private void evaluateMutation(Mutation mutation, Extent extent) {
@@ -177,7 +202,15 @@ public final class MutationEvaluator {
         if (pending != null) {
             return pending;
         }
-        return deletedSubtrees.findContaining(position) == null ? documentReader.apply(position) : Document.ABSENT;
+        if (deletedSubtrees.findContaining(position) != null) {
+            return Document.ABSENT;
+        }
+        hasReadDocuments = true;
+        Document stored = documentReader.apply(position);
+        if (stored.version() == Mutation.ABSENT && lostIntervals.findContaining(position) != null) {
+            throw new ArcstoreException(ErrorCode.OUTCOME_UNKNOWN, LOST_DOCUMENT_MESSAGE);
+        }
+        return stored;
     }
 
     /** The positions of the controller's arc encode no coordinate. */

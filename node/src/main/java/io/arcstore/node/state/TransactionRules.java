@@ -70,7 +70,9 @@ final class TransactionRules {
             return createSplitRefusal();
         }
         Seals extended = seals.withInterval(seal.interval());
-        if (workingSet.getLastPosition() != null
+        long index = machine.getAppliedIndex() + 1;
+        if (machine.getOutcomes().isUndecidable(index, seal.interval())
+                || machine.getOutcomes().decideLastPosition(index, workingSet) != null
                 || transactions.isOpen()
                 || extended.intervals().size() > Seals.MAX_INTERVALS) {
             return new Outcome.Refused(
@@ -139,8 +141,9 @@ final class TransactionRules {
                         new PrepareResult.Failure(
                                 -1,
                                 ErrorCode.DRAINING,
-                                machine.createDrainingRefusal().message()))
-                : workingSet.evaluateWrites(prepare.writes(), arc.extent());
+                                machine.createDrainingRefusal().message()),
+                        /* hasReadDocuments= */ false)
+                : machine.getOutcomes().evaluateWrites(prepare.writes(), arc.extent(), workingSet);
         PrepareResult prepareResult = new PrepareResult(machine.getLastVersion(), evaluation.failure());
         transactions = new Transactions(
                 transactions.coordinated(),
@@ -154,12 +157,14 @@ final class TransactionRules {
         if (open == null || !open.id().equals(decide.id()) || open.isDecided()) {
             return new Outcome.Completed();
         }
-        Evaluation evaluation =
-                workingSet.evaluateWrites(open.getMutations(), machine.getArc().extent());
+        List<List<Mutation>> writes = open.getMutations();
+        Evaluation evaluation = machine.getOutcomes()
+                .decideWrites(
+                        machine.getAppliedIndex() + 1, writes, machine.getArc().extent(), workingSet);
         PrepareResult prepareResult =
                 decide.prepareResult().combine(new PrepareResult(machine.getLastVersion(), evaluation.failure()));
-        Decision decision =
-                new Decision(countValidWrites(open.writes(), prepareResult.failure()), prepareResult.lastVersion() + 1);
+        Decision decision = new Decision(
+                MutationEvaluator.countValidWrites(writes, prepareResult.failure()), prepareResult.lastVersion() + 1);
         if (decision.committedCount() > 0) {
             lastDecisionIndex = machine.getAppliedIndex() + 1;
         }
@@ -168,6 +173,7 @@ final class TransactionRules {
         if (!machine.getArc().fence().isClosed()) {
             applyCommitted(evaluation.effects(), decision, workingSet);
         }
+        machine.skipVersionsIfUndecidable(evaluation, prepareResult.lastVersion() + writes.size());
         for (int index = 0; index < open.writes().size(); index++) {
             RequestId id = open.writes().get(index).id();
             if (index < decision.committedCount()) {
@@ -196,13 +202,7 @@ final class TransactionRules {
             List<List<Mutation>> effects = resolvePatches(prepared, workingSet);
             // After an abort the seals stay, because it may have been decided before they were set.
             seals = Seals.NONE;
-            // After an accepted loss, a replayed prepare can fail a condition that it once met. The salvage has saved
-            // those writes.
-            int committedCount = prepared.prepareResult().failure() == null
-                    ? finish.decision().committedCount()
-                    : Math.min(finish.decision().committedCount(), effects.size());
-            applyCommitted(
-                    effects, new Decision(committedCount, finish.decision().firstVersion()), workingSet);
+            applyCommitted(effects, finish.decision(), workingSet);
         }
         transactions = new Transactions(transactions.coordinated(), null, finish.id());
         return new Outcome.Completed();
@@ -220,7 +220,15 @@ final class TransactionRules {
      * Returns what a participant keeps until it finishes. Small patches of many participants could otherwise fill the heap with
      * their results. The root is locked meanwhile, so a second evaluation has the same effects.
      */
-    private static List<List<Mutation>> choosePreparedForm(List<List<Mutation>> writes, List<List<Mutation>> effects) {
+    private List<List<Mutation>> choosePreparedForm(List<List<Mutation>> writes, List<List<Mutation>> effects) {
+        if (machine.getOutcomes().isReplaying()) {
+            // The decision may rest on a vote from before the loss, and so commit writes that have failed now.
+            return writes.stream()
+                    .map(mutations -> mutations.stream()
+                            .filter(mutation -> mutation.kind() != Mutation.Kind.CHECK)
+                            .toList())
+                    .toList();
+        }
         List<List<Mutation>> validWrites = writes.subList(0, effects.size());
         return Transactions.countBytes(effects) > Transactions.countBytes(validWrites) + MAX_PREPARED_GROWTH_BYTES
                 ? List.copyOf(validWrites)
@@ -229,10 +237,8 @@ final class TransactionRules {
 
     private List<List<Mutation>> resolvePatches(Prepared prepared, WorkingSet workingSet) {
         return prepared.hasPatch()
-                ? workingSet
-                        .evaluateDecidedWrites(
-                                prepared.effects(), machine.getArc().extent())
-                        .effects()
+                ? workingSet.evaluateDecidedWrites(
+                        prepared.effects(), machine.getArc().extent())
                 : prepared.effects();
     }
 
@@ -240,17 +246,6 @@ final class TransactionRules {
         for (int index = 0; index < decision.committedCount(); index++) {
             machine.applyEffects(effects.get(index), decision.firstVersion() + index, workingSet);
         }
-    }
-
-    private static int countValidWrites(List<Request.Write> writes, PrepareResult.@Nullable Failure failure) {
-        int mutationCount = 0;
-        for (int index = 0; index < writes.size(); index++) {
-            mutationCount += writes.get(index).mutations().size();
-            if (failure != null && failure.mutationIndex() < mutationCount) {
-                return index;
-            }
-        }
-        return writes.size();
     }
 
     /** The caller must also reach the participants that were split from this arc. */

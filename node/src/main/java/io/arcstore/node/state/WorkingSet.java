@@ -2,6 +2,7 @@ package io.arcstore.node.state;
 
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.state.MutationEvaluator.Document;
@@ -57,7 +58,10 @@ public final class WorkingSet {
     private @Nullable DeferredWrites deferredWrites;
     private @Nullable Evaluation offLoopEvaluation;
 
-    private record DeferredWrites(List<List<Mutation>> writes, Function<MutationEvaluator, Evaluation> evaluation) {}
+    private record DeferredWrites(
+            List<List<Mutation>> writes,
+            IntervalSet lostIntervals,
+            Function<MutationEvaluator, Evaluation> evaluation) {}
 
     public static boolean readsDocument(Mutation mutation) {
         return mutation.kind() == Mutation.Kind.PATCH || mutation.expectedVersion() != Mutation.ANY_VERSION;
@@ -135,7 +139,9 @@ public final class WorkingSet {
                 deferred.writes().stream().flatMap(List::stream).map(Mutation::position),
                 view -> offLoopEvaluation = deferred.evaluation()
                         .apply(new MutationEvaluator(
-                                position -> Document.of(view.findDocument(keyspace.keyPrefix(), position)), _ -> true)),
+                                position -> Document.of(view.findDocument(keyspace.keyPrefix(), position)),
+                                _ -> true,
+                                deferred.lostIntervals())),
                 callback);
     }
 
@@ -144,23 +150,27 @@ public final class WorkingSet {
      *
      * @throws DocumentNotLoadedException if that exceeds the limits of this object
      */
-    Evaluation evaluateWrites(List<List<Mutation>> writes, Extent extent) {
-        return runEvaluation(writes, evaluator -> evaluator.evaluateWrites(writes, extent));
+    Evaluation evaluateWrites(List<List<Mutation>> writes, Extent extent, IntervalSet lostIntervals) {
+        return runEvaluation(writes, lostIntervals, evaluator -> evaluator.evaluateWrites(writes, extent));
     }
 
-    /** Like {@link #evaluateWrites}, with {@link MutationEvaluator#evaluateDecidedWrites}. */
-    Evaluation evaluateDecidedWrites(List<List<Mutation>> writes, Extent extent) {
-        return runEvaluation(writes, evaluator -> evaluator.evaluateDecidedWrites(writes, extent));
+    /** Like {@link #evaluateWrites}, but returns the effects of {@link MutationEvaluator#evaluateDecidedWrites}. */
+    List<List<Mutation>> evaluateDecidedWrites(List<List<Mutation>> writes, Extent extent) {
+        return runEvaluation(writes, new IntervalSet(), evaluator -> evaluator.evaluateDecidedWrites(writes, extent))
+                .effects();
     }
 
-    private Evaluation runEvaluation(List<List<Mutation>> writes, Function<MutationEvaluator, Evaluation> evaluation) {
+    private Evaluation runEvaluation(
+            List<List<Mutation>> writes,
+            IntervalSet lostIntervals,
+            Function<MutationEvaluator, Evaluation> evaluation) {
         if (offLoopEvaluation != null) {
             return offLoopEvaluation;
         }
         try {
-            return evaluation.apply(new MutationEvaluator(this::getDocument, this::chargeMerge));
+            return evaluation.apply(new MutationEvaluator(this::getDocument, this::chargeMerge, lostIntervals));
         } catch (DocumentNotLoadedException notLoaded) {
-            deferredWrites = new DeferredWrites(writes, evaluation);
+            deferredWrites = new DeferredWrites(writes, lostIntervals, evaluation);
             throw notLoaded;
         }
     }

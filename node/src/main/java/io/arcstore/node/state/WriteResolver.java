@@ -1,6 +1,7 @@
 package io.arcstore.node.state;
 
 import io.arcstore.model.Extent;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.protocol.Mutation;
@@ -89,7 +90,7 @@ public final class WriteResolver {
     /** Returns no effects for a write that fails, or whose patches are too large for the event loop. */
     private static List<Mutation> findEffects(Request.Write write, Extent extent, WorkingSet workingSet) {
         try {
-            var evaluation = workingSet.evaluateWrites(List.of(write.mutations()), extent);
+            var evaluation = workingSet.evaluateWrites(List.of(write.mutations()), extent, new IntervalSet());
             return evaluation.failure() == null ? evaluation.effects().getFirst() : List.of();
         } catch (MutationEvaluator.DocumentNotLoadedException notLoaded) {
             return List.of();

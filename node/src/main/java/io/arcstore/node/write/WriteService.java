@@ -383,6 +383,16 @@ public final class WriteService {
 
         @Override
         public void onOutcome(Outcome outcome) {
+            boolean isResult = outcome instanceof Outcome.Applied
+                    || (outcome instanceof Outcome.Refused refused && refused.isFinal());
+            if (isResult && (write.isCrossArc() || WriteResolver.readsDocuments(write))) {
+                replica.confirmOutcome(outcome, this::onConfirmedOutcome);
+            } else {
+                onConfirmedOutcome(outcome);
+            }
+        }
+
+        private void onConfirmedOutcome(Outcome outcome) {
             switch (outcome) {
                 case Outcome.Applied applied -> {
                     ArcStateMachine machine = replica.findMachine();

@@ -358,8 +358,12 @@ class DamageTest extends DamageScenario {
         assertThat(awaitErrorCode(client.put(PROFILE, NEW_VALUE))).isEqualTo(ErrorCode.DATA_DAMAGED);
         callNode("n3", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
         awaitRepair();
-        assertThat(client.awaitJson(getOrder(20))).isEqualTo(NEW_VALUE);
+        assertThat(client.awaitJson(getOrder(19))).isNull();
+        assertThat(client.awaitJson(getOrder(20))).isNull();
+        assertThat(getCounter("n3", "undecidable_writes")).isEqualTo(1);
         assertThat(listSavedValues("n3")).containsExactly(NEW_VALUE, NEW_VALUE, NEW_VALUE);
+        client.write(List.of(Mutation.put(getOrder(20), OLD_VALUE).withIfAbsent()))
+                .awaitValue();
     }
 
     @Test
@@ -404,6 +408,32 @@ class DamageTest extends DamageScenario {
         client.delete(getOrder(1)).awaitValue();
         assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(0, 0));
         assertThat(client.awaitJson(getOrder(5))).isEqualTo("{\"value\":5,\"patched\":true}");
+    }
+
+    /** No log has the outcome of a single patch, so an owner that has not applied it must not take its result as its input. */
+    @Test
+    void salvageStartsFromTheOwnerThatHasAppliedASinglePatch() {
+        client.setPadding(() -> 1 << 13);
+        long version = client.put(getOrder(1), OLD_VALUE).awaitValue();
+        client.setPadding(() -> 0);
+        cluster.runFor(2 * SECOND);
+        MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
+        damageOrders("n2", 1, 2);
+        damageOrders("n3", 1, 2);
+        long patchVersion = client.write(
+                        List.of(Mutation.patch(getOrder(1), NEW_VALUE).withIfVersion(version)))
+                .awaitValue();
+        cluster.runFor(2 * SECOND);
+        damageOrders("n1", 5, 6);
+        repairCalls.release();
+        cluster.runFor(3 * SECOND);
+
+        OWNERS.reversed().forEach(nodeId -> callNode(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true)));
+        awaitRepair();
+
+        assertThat(client.put(getOrder(1), createValue(1)).awaitValue())
+                .as("the next version")
+                .isGreaterThan(patchVersion);
     }
 
     @Test

@@ -58,7 +58,9 @@ enum PlantedBug implements Runnable {
     SALVAGE_WITHOUT_FREEZING,
     SALVAGE_WITHOUT_SAVING,
     DROP_DISCONNECTED_WRITES,
-    REEVALUATE_DECIDED_WRITE;
+    REEVALUATE_DECIDED_WRITE,
+    ACKNOWLEDGE_UNLOGGED_OUTCOME,
+    SALVAGE_WITH_OUTDATED_LOG;
 
     List<CodeChange> getChanges() {
         return switch (this) {
@@ -111,7 +113,9 @@ enum PlantedBug implements Runnable {
             case SALVAGE_WITHOUT_SAVING -> List.of(replaceCalls("node.repair.DocumentSaver", "appendLines", 0));
             case DROP_DISCONNECTED_WRITES -> List.of(replaceCalls("node.repair.DisconnectedWrites", "noneMatch", 1));
             case REEVALUATE_DECIDED_WRITE ->
-                List.of(redirectCalls("node.state.TransactionRules", "evaluateDecidedWrites", "evaluateWrites"));
+                List.of(redirectCalls("node.state.WorkingSet", "evaluateDecidedWrites", "evaluateWrites"));
+            case ACKNOWLEDGE_UNLOGGED_OUTCOME -> List.of(replaceCalls("node.replica.ArcReplica", "isLoggedThrough", 1));
+            case SALVAGE_WITH_OUTDATED_LOG -> List.of(replaceCalls("node.repair.ArcSalvage$Attempt", "isAfter", 0));
             case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("routing.ReadAttempt", "lastVersion", 0L));
             case SKIP_CLIENT_VALIDATION ->
@@ -175,7 +179,9 @@ enum PlantedBug implements Runnable {
             case DELETE_RETAINED_RANGE, DELETE_BEFORE_SNAPSHOT_ENDS, DELETE_RETAINED_RANGE_WITH_MARK ->
                 "may be the last copy";
             case DROP_LOG_IN_REBUILD -> "LogPosition";
-            case SALVAGE_OLDER_REPLICA -> "patched";
+            case SALVAGE_OLDER_REPLICA -> "the next version";
+            case ACKNOWLEDGE_UNLOGGED_OUTCOME -> "expected: OUTCOME_UNKNOWN";
+            case SALVAGE_WITH_OUTDATED_LOG -> "users/1/profile";
             case SALVAGE_OVERWRITTEN_DOCUMENT -> "expected: null";
             case SALVAGE_ONLY_FIRST_REPLY -> "expected: 0L";
             case SALVAGE_WITHOUT_UNREACHABLE_OWNER -> "expected: UNAVAILABLE";
@@ -206,7 +212,11 @@ enum PlantedBug implements Runnable {
             case DROP_LOG_IN_REBUILD ->
                 runDamageScript(DamageTest::rebuiltReplicaKeepsTheEntriesThatItAcknowledgedAfterTheSnapshot);
             case SALVAGE_OLDER_REPLICA ->
-                runDamageScript(DamageTest::acceptedLossDoesNotChangeTheOutcomeOfAnAcknowledgedWrite);
+                runDamageScript(DamageTest::salvageStartsFromTheOwnerThatHasAppliedASinglePatch);
+            case ACKNOWLEDGE_UNLOGGED_OUTCOME ->
+                runReplayScript(test -> test.batchWithoutALoggedOutcomeIsSavedAndReportedAsUnknown(false));
+            case SALVAGE_WITH_OUTDATED_LOG ->
+                runReplayScript(ReplayAfterLossTest::salvageByALaggingOwnerTakesTheOutcomesFromTheOthers);
             case SALVAGE_OVERWRITTEN_DOCUMENT ->
                 runDamageScript(DamageTest::salvageTakesNoDocumentThatItsSourceHasYetToOverwrite);
             case SALVAGE_ONLY_FIRST_REPLY -> runDamageScript(DamageTest::salvageCopiesAnIntervalThatExceedsOneReply);
@@ -318,6 +328,14 @@ enum PlantedBug implements Runnable {
         runScript(new DamageTest(), test -> {
             test.storeOrders();
             script.accept(test);
+        });
+    }
+
+    private static void runReplayScript(Consumer<ReplayAfterLossTest> script) {
+        runScript(new ReplayAfterLossTest(), test -> {
+            test.storeLargeOrder();
+            script.accept(test);
+            test.deleteLostOrder();
         });
     }
 }

@@ -1,0 +1,46 @@
+# Logging the outcomes of conditional writes
+
+## The problem
+
+The log held a conditional write, but not its outcome. If all owners crashed before a checkpoint and then lost the document that the write read, `scrub --accept-loss` replayed it on an empty range
+([last-copies.md](last-copies.md#a-replayed-write-after-an-accepted-loss)). We wrote `ReplayAfterLossTest` first, and it showed more than the known case:
+
+- An acknowledged batch was undone, on one arc, on a participant or on the coordinator arc.
+- A refused `if-absent` batch took effect.
+- A lost patch took no version, so every later put got a lower version than its client had seen.
+- A stripe split, which starts after the last document of its collection, computed other boundaries than the topology had. Reads of the root then failed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The leader evaluates every write before it logs it, as `WriteResolver` does | It leaves nothing undecidable. But a write must then wait until all earlier writes of its documents are applied, and a large patch is merged twice. Not built. |
+| Each node notes outcomes in its own log, outside Raft | At the acknowledgement only the leader's disk has the outcome, and every such write waits for that disk. Not built. |
+| The replay waits for a later entry with the outcome, or for an end marker | A suspended replica stops taking entries at 24 MiB, so the marker may never commit. Not built. |
+| **A second entry, and a salvage that collects these entries from all owners** | Chosen. |
+
+Nothing reads a `RecordOutcomes` entry but the salvage. It stores the outcomes in the state of the arc, so they survive a crash and reach the other owners with the snapshot, at whatever index that is taken.
+The unlogged outcomes are in that state too, so a new leader logs them before it answers a retry.
+
+Three kinds of entry need no second one:
+
+- A write that reads no document, or that `WriteResolver` has resolved.
+- A successful write of one patch. Its only effect is lost with its document, so the replay only has to skip a version. The marketplace's writes are all of these two kinds.
+- A prepare. In a replay, the participant keeps all writes, and applies those that the decision commits. That replaced the special case in `TransactionRules.finish`.
+
+## Wrong guesses
+
+- That the size of the checked document mattered. A check keeps only the version. The batch was unresolved because it began with the check, and a write is routed by its first mutation.
+- That the log of the salvaged replica suffices. After a crash all owners have the same applied index, and the salvaged one may lack the second entry. The logs of child arcs whose split is yet to be replayed count too.
+- That a single patch never waits. It can depend on an earlier batch, so it waits if that batch's outcome is unlogged. Votes do as well.
+- That each replica can start to keep outcomes when it learns of the finalization. Their states would differ, so an empty entry starts it.
+
+The planted bug that salvages an older replica was no longer caught: that replica now replays the batch of its scenario correctly. The rule still matters for a single patch, which has a new scenario.
+
+## What stays undecidable
+
+An entry is committed before anyone knows its outcome, and the outcome is committed one round later. If every owner crashes in between and loses the document, no disk has the outcome or its input.
+No client has been told a result. The write has no effect, is saved, and ends with `OUTCOME_UNKNOWN`. A read in that round may have seen it; only making pages wait for the second entry would prevent that.
+It skips one version, so that versions can only rise and no condition matches other content.
+
+A stripe split has the same window, and is then evaluated without the lost documents. Entries from before the finalization of an upgrade have no outcomes at all.

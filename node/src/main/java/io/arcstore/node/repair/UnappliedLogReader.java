@@ -1,0 +1,82 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.IntervalSet;
+import io.arcstore.node.lifecycle.DurableReplica;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.WorkingSet;
+import io.arcstore.node.wal.WalRecord.SplitOrigin;
+import io.arcstore.protocol.EntryOutcome;
+import io.arcstore.protocol.LoggedOutcomes;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.raft.RaftLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects what a salvage needs from the unapplied entries of one replica, and from those of the arcs that they split from it. */
+final class UnappliedLogReader {
+    private final ReplicaRegistry replicas;
+    private final IntervalSet lostIntervals;
+    private final List<LoggedOutcomes> logs = new ArrayList<>();
+    private final List<Mutation> affectedMutations = new ArrayList<>();
+
+    UnappliedLogReader(ReplicaRegistry replicas, IntervalSet lostIntervals) {
+        this.replicas = replicas;
+        this.lostIntervals = lostIntervals;
+    }
+
+    void readReplica(long arcId) {
+        ArcReplica replica = replicas.find(arcId);
+        if (replica == null) {
+            return;
+        }
+        RaftLog log = replica.getRaft().getLog();
+        ArcStateMachine machine = replica.findMachine();
+        if (machine != null) {
+            UnappliedWrites.forEachOpenWrite(machine, this::addIfAffected);
+        }
+        readLog(arcId, log, machine == null ? log.getBaseIndex() : machine.getAppliedIndex());
+    }
+
+    List<LoggedOutcomes> getLogs() {
+        return logs;
+    }
+
+    /** Returns the mutations of the first write that reads a lost document, and of all later writes. */
+    List<Mutation> getAffectedMutations() {
+        return affectedMutations;
+    }
+
+    private void readLog(long arcId, RaftLog log, long appliedIndex) {
+        List<EntryOutcome> outcomes = new ArrayList<>();
+        for (long index = appliedIndex + 1; index <= log.getLastIndex(); index++) {
+            byte[] encoded = log.getEntry(index).command();
+            if (encoded.length > 0) {
+                Command command = Command.CODEC.decode(encoded);
+                UnappliedWrites.listWrites(command).forEach(this::addIfAffected);
+                if (command instanceof Command.RecordOutcomes record) {
+                    outcomes.addAll(record.outcomes());
+                }
+            }
+        }
+        logs.add(new LoggedOutcomes(arcId, log.getEnd(), outcomes));
+        for (DurableReplica child : replicas.listDurableReplicas()) {
+            SplitOrigin origin = child.findOrigin();
+            if (origin != null && origin.parentArcId() == arcId && child.isAwaitingSplit()) {
+                readLog(child.getId().arcId(), child.getLog(), origin.position().index());
+            }
+        }
+    }
+
+    private void addIfAffected(List<Mutation> write) {
+        if (!affectedMutations.isEmpty() || write.stream().anyMatch(this::readsLostDocument)) {
+            affectedMutations.addAll(write);
+        }
+    }
+
+    private boolean readsLostDocument(Mutation mutation) {
+        return WorkingSet.readsDocument(mutation) && lostIntervals.findContaining(mutation.position()) != null;
+    }
+}

@@ -1,0 +1,299 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Position;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * All owners crash before a checkpoint and lose one document, which entries of their logs read. After the loss is accepted, those
+ * entries must have their original outcomes. The check of the history compares the versions.
+ */
+class ReplayAfterLossTest extends Scenario {
+    private static final String LOST_ORDER = ORDERS + "/5";
+    private static final String INTACT_ORDER = ORDERS + "/2";
+
+    private Mutation checkOfLostOrder = Mutation.check(LOST_ORDER);
+
+    /** The leader resolves neither a patch of a document above 4 KiB nor a batch that starts with a check. */
+    @BeforeEach
+    void storeLargeOrder() {
+        client.setPadding(() -> 1 << 13);
+        long version = client.put(LOST_ORDER, OLD_VALUE).awaitValue();
+        client.setPadding(() -> 0);
+        checkOfLostOrder = checkOfLostOrder.withIfVersion(version);
+        flushStores();
+    }
+
+    /** The history cannot express a loss, so the lost document is deleted before the final check reads it. */
+    @AfterEach
+    void deleteLostOrder() {
+        client.delete(LOST_ORDER).awaitValue();
+    }
+
+    @Test
+    void acknowledgedBatchKeepsItsEffectsAndItsVersion() {
+        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
+        client.put(BILLING, NEW_VALUE).awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(PROFILE, BILLING);
+    }
+
+    @Test
+    void acknowledgedConditionalPutRestoresTheLostDocument() {
+        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE), Mutation.put(LOST_ORDER, NEW_VALUE))
+                .awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(LOST_ORDER);
+    }
+
+    @Test
+    void refusedBatchStaysWithoutEffect() {
+        Reply<Long> batch = write(Mutation.put(LOST_ORDER, NEW_VALUE).withIfAbsent(), Mutation.put(PROFILE, NEW_VALUE));
+        assertThat(awaitErrorCode(batch)).isEqualTo(ErrorCode.CONDITION_FAILED);
+        client.put(BILLING, NEW_VALUE).awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertThat(client.awaitJson(PROFILE)).isNull();
+    }
+
+    @Test
+    void batchThatPatchesTheLostDocumentKeepsItsOtherEffects() {
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        write(Mutation.patch(LOST_ORDER, NEW_VALUE), Mutation.patch(PROFILE, NEW_VALUE))
+                .awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(PROFILE);
+    }
+
+    @Test
+    void singlePatchOfTheLostDocumentKeepsTheVersionsOfLaterWrites() {
+        write(Mutation.patch(LOST_ORDER, NEW_VALUE)).awaitValue();
+        long version = client.put(BILLING, OLD_VALUE).awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        write(Mutation.put(BILLING, NEW_VALUE).withIfVersion(version)).awaitValue();
+        assertNewValues(BILLING);
+    }
+
+    @Test
+    void patchAppliesToADocumentThatTheLogPutsAgain() {
+        write(Mutation.patch(LOST_ORDER, createValue(1))).awaitValue();
+        client.setPadding(() -> 1 << 13);
+        client.put(LOST_ORDER, OLD_VALUE).awaitValue();
+        client.setPadding(() -> 0);
+        write(Mutation.patch(LOST_ORDER, NEW_VALUE)).awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(LOST_ORDER);
+    }
+
+    @Test
+    void participantAppliesItsPartOfACommittedBatch() {
+        splitBefore(ORDERS);
+        flushStores();
+        write(
+                        Mutation.put(BILLING, NEW_VALUE),
+                        checkOfLostOrder,
+                        Mutation.patch(LOST_ORDER, NEW_VALUE),
+                        Mutation.put(PROFILE, NEW_VALUE))
+                .awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(BILLING, PROFILE);
+    }
+
+    @Test
+    void coordinatorRepeatsItsDecisionToCommit() {
+        splitBefore(PROFILE);
+        flushStores();
+        write(Mutation.put(BILLING, NEW_VALUE), checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE))
+                .awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(BILLING, PROFILE);
+    }
+
+    @Test
+    void coordinatorRepeatsItsDecisionToAbort() {
+        splitBefore(PROFILE);
+        flushStores();
+        Reply<Long> batch = write(
+                Mutation.put(BILLING, NEW_VALUE),
+                Mutation.check(LOST_ORDER).withIfAbsent(),
+                Mutation.put(PROFILE, NEW_VALUE));
+        assertThat(awaitErrorCode(batch)).isEqualTo(ErrorCode.CONDITION_FAILED);
+
+        crashOwnersAndAcceptLoss();
+
+        assertThat(client.awaitJson(BILLING)).isNull();
+        assertThat(client.awaitJson(PROFILE)).isNull();
+    }
+
+    /** The first batch suspends the parent arc before the split, so the salvage of the parent empties the range of the child. */
+    @Test
+    void childArcOfAReplayedSplitKeepsItsAcknowledgedBatch() {
+        write(checkOfLostOrder, Mutation.put(BILLING, NEW_VALUE)).awaitValue();
+        splitBefore(ORDERS);
+        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(BILLING, PROFILE);
+    }
+
+    /** The stripes start after the last document of the collection, which is the lost one. */
+    @Test
+    void replayedStripeSplitKeepsItsBoundaries() {
+        operator.requestStripeSplit(ORDERS, 2).awaitValue();
+        cluster.waitUntil(
+                "the collection is striped",
+                () -> inspector.getArc(ORDERS + "/9").extent().stripe() != null);
+        client.put(INTACT_ORDER, NEW_VALUE).awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(INTACT_ORDER);
+    }
+
+    /** A seal would block the put that follows it. */
+    @Test
+    void sealThatTheLostDocumentPreventedStaysRefused() {
+        long partitionId = splitBefore(ORDERS);
+        flushStores();
+        Position orders = inspector.getPosition(ORDERS);
+        Command seal = new Command.SealInterval(inspector.getArc(ORDERS).extent(), Interval.ofSubtree(orders));
+        List<Outcome> outcomes = new ArrayList<>();
+        inspector
+                .findReplica(inspector.findLeader(partitionId), partitionId)
+                .propose(orders.getRootHash(), seal, outcomes::add);
+        cluster.waitUntil("the seal is applied", () -> !outcomes.isEmpty());
+        assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Refused.class);
+        client.put(INTACT_ORDER, NEW_VALUE).awaitValue();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(INTACT_ORDER);
+    }
+
+    @Test
+    void salvageByALaggingOwnerTakesTheOutcomesFromTheOthers() {
+        MessageHold entries = holdMessages(envelope -> envelope.receiverId().equals("n3") && hasOutcomes(envelope));
+        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
+        crashAndDamageOwners();
+
+        acceptLoss("n3");
+        entries.release();
+
+        assertNewValues(PROFILE);
+    }
+
+    @Test
+    void newLeaderLogsTheOutcomeBeforeItAnswersARetry() {
+        MessageHold outcomes = holdMessages(envelope -> envelope.senderId().equals("n1") && hasOutcomes(envelope));
+        Reply<Long> batch = write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE));
+        awaitHeldMessage(outcomes);
+        cluster.getNode("n1").cutPower();
+        batch.awaitValue();
+        cluster.getNode("n1").start();
+
+        crashOwnersAndAcceptLoss();
+
+        assertNewValues(PROFILE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchWithoutALoggedOutcomeIsSavedAndReportedAsUnknown(boolean isCrossArc) {
+        if (isCrossArc) {
+            splitBefore(PROFILE);
+            flushStores();
+        }
+        client.setTimeout(20 * SECOND);
+        getDisk("n1").setLogHung(true);
+        MessageHold outcomes = holdMessages(ReplayAfterLossTest::hasOutcomes);
+        Reply<Long> batch = write(checkOfLostOrder, Mutation.put(BILLING, NEW_VALUE), Mutation.put(PROFILE, NEW_VALUE));
+        awaitHeldMessage(outcomes);
+        cluster.runFor(SECOND / 10);
+        crashAndDamageOwners();
+        outcomes.release();
+
+        acceptLoss("n1");
+
+        assertThat(awaitErrorCode(batch)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(client.awaitJson(BILLING)).isNull();
+        assertThat(client.awaitJson(PROFILE)).isNull();
+        assertThat(getCounter("n1", "undecidable_writes")).isEqualTo(1);
+        assertThat(listSavedValues("n1")).filteredOn(NEW_VALUE::equals).hasSize(2);
+    }
+
+    private static boolean hasOutcomes(Envelope envelope) {
+        return hasEntry(
+                envelope,
+                entry -> entry.command().length > 0
+                        && Command.CODEC.decode(entry.command()) instanceof Command.RecordOutcomes);
+    }
+
+    private Reply<Long> write(Mutation... mutations) {
+        return client.write(List.of(mutations));
+    }
+
+    private void flushStores() {
+        cluster.runFor(2 * SECOND);
+        checker.awaitIdle();
+        OWNERS.forEach(nodeId -> getDisk(nodeId).getStore().flush(() -> {}));
+        cluster.runFor(SECOND);
+    }
+
+    private void crashOwnersAndAcceptLoss() {
+        crashAndDamageOwners();
+        acceptLoss("n1");
+    }
+
+    private void crashAndDamageOwners() {
+        OWNERS.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
+        restartNodes(OWNERS);
+        Interval interval = Interval.ofDocument(inspector.getPosition(LOST_ORDER));
+        OWNERS.forEach(nodeId -> getDisk(nodeId).getStore().injectDamage(0, interval));
+        cluster.runFor(8 * SECOND);
+    }
+
+    private void acceptLoss(String nodeId) {
+        callNode(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+        assertThat(getCounter(nodeId, "emptied_ranges")).isEqualTo(1);
+        cluster.runFor(3 * SECOND);
+    }
+
+    private void assertNewValues(String... coordinates) {
+        for (String coordinate : coordinates) {
+            assertThat(client.awaitJson(coordinate)).as(coordinate).isEqualTo(NEW_VALUE);
+        }
+    }
+}
