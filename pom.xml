@@ -43,6 +43,7 @@
     <forkCount>0.25C</forkCount>
     <skipTests>false</skipTests>
     <skipUnitTests>${skipTests}</skipUnitTests>
+    <skipITs>${skipTests}</skipITs>
   </properties>
 
   <dependencyManagement>
