@@ -22,7 +22,8 @@ public final class BulkPacer {
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private long nextStartNanos;
 
-    private record Waiter(long byteCount, BooleanSupplier isExpired, Runnable task, Runnable onExpired) {}
+    private record Waiter(
+            long byteCount, BooleanSupplier isExempt, BooleanSupplier isExpired, Runnable task, Runnable onExpired) {}
 
     public BulkPacer(Scheduler scheduler, PageActivity pages, long bytesPerSecond) {
         this.scheduler = scheduler;
@@ -34,15 +35,19 @@ public final class BulkPacer {
 
     /** Runs {@code task}, possibly at once, and delays the following ones for {@code byteCount} bytes. */
     public void submitTask(long byteCount, Runnable task) {
-        submitTask(byteCount, () -> false, task, () -> {});
+        submitTask(byteCount, /* isExempt= */ () -> false, /* isExpired= */ () -> false, task, () -> {});
     }
 
-    /** Also runs {@code onExpired} instead of {@code task}, if {@code isExpired} holds while it is the oldest waiter. */
-    public void submitTask(long byteCount, BooleanSupplier isExpired, Runnable task, Runnable onExpired) {
+    /**
+     * Also checks two conditions while the task is the oldest waiter. If {@code isExempt} holds, {@code task} runs without a charge.
+     * Otherwise, if {@code isExpired} holds, {@code onExpired} runs instead.
+     */
+    public void submitTask(
+            long byteCount, BooleanSupplier isExempt, BooleanSupplier isExpired, Runnable task, Runnable onExpired) {
         if (waiters.isEmpty() && tryCharge(byteCount)) {
             task.run();
         } else {
-            waiters.add(new Waiter(byteCount, isExpired, task, onExpired));
+            waiters.add(new Waiter(byteCount, isExempt, isExpired, task, onExpired));
             pollTask.request();
         }
     }
@@ -55,7 +60,9 @@ public final class BulkPacer {
     private void startWaiters() {
         while (!waiters.isEmpty()) {
             Waiter oldest = waiters.element();
-            if (oldest.isExpired().getAsBoolean()) {
+            if (oldest.isExempt().getAsBoolean()) {
+                waiters.remove().task().run();
+            } else if (oldest.isExpired().getAsBoolean()) {
                 waiters.remove().onExpired().run();
             } else if (tryCharge(oldest.byteCount())) {
                 waiters.remove().task().run();

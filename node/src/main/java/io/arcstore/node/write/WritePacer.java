@@ -88,10 +88,7 @@ final class WritePacer {
             long byteCount, long arrivalNanos, BooleanSupplier isObsolete, Runnable task, Runnable onTimeout) {
         long chargedBytes = byteCount > MAX_SINGLY_CHARGED_BYTES ? 2 * byteCount : byteCount;
         pacer.submitTask(
-                Math.min(chargedBytes, MAX_CHARGED_BYTES),
-                () -> isObsolete.getAsBoolean() || isExpired(arrivalNanos),
-                task,
-                () -> (isObsolete.getAsBoolean() ? task : onTimeout).run());
+                Math.min(chargedBytes, MAX_CHARGED_BYTES), isObsolete, () -> isExpired(arrivalNanos), task, onTimeout);
     }
 
     /**

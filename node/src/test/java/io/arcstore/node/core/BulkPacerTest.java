@@ -52,10 +52,30 @@ class BulkPacerTest {
     void expiredWaiterIsNeitherStartedNorCharged() {
         servePages(100);
         submitTask("first", 10);
-        pacer.submitTask(1000 * BYTES_PER_MILLI, () -> true, () -> events.add("late"), () -> events.add("expired"));
+        pacer.submitTask(
+                1000 * BYTES_PER_MILLI,
+                /* isExempt= */ () -> false,
+                /* isExpired= */ () -> true,
+                () -> events.add("late"),
+                () -> events.add("expired"));
         submitTask("third", 1);
         servePages(10);
         assertThat(events).containsExactly("first", "expired", "third");
+    }
+
+    @Test
+    void exemptWaiterIsStartedWithoutAChargeAlthoughItHasExpired() {
+        servePages(100);
+        submitTask("first", 10);
+        pacer.submitTask(
+                1000 * BYTES_PER_MILLI,
+                /* isExempt= */ () -> true,
+                /* isExpired= */ () -> true,
+                () -> events.add("exempt"),
+                () -> events.add("expired"));
+        submitTask("third", 1);
+        servePages(10);
+        assertThat(events).containsExactly("first", "exempt", "third");
     }
 
     private void submitTask(String name, int costMillis) {
