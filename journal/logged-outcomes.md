@@ -28,6 +28,19 @@ Three kinds of entry need no second one:
 - A successful write of one patch. Its only effect is lost with its document, so the replay only has to skip a version. The marketplace's writes are all of these two kinds.
 - A prepare. In a replay, the participant keeps all writes, and applies those that the decision commits. That replaced the special case in `TransactionRules.finish`.
 
+## Results
+
+On three real nodes, `LastCopyIT` failed in all three layouts before the change, and passes after it. 2,000 seeds passed with 134,551 logged outcomes. None of them emptied a range, so only the scripts cover the replay.
+
+Median latency in ms of 1,500 sequential calls, in three alternating runs. The three nodes shared six cores, and their disk with other work, so the writes are too noisy to show a small change.
+
+| Call | Before | After |
+|---|---|---|
+| Get | 0.26, 0.29, 0.24 | 0.29, 0.28, 0.24 |
+| Put | 1.5, 3.1, 1.5 | 9.5, 1.6, 1.7 |
+| Patch of 8 KB | 1.5, 3.3, 2.1 | 4.7, 1.7, 1.8 |
+| Batch of a check and a put, now two commits | 1.5, 2.7, 1.5 | 3.6, 3.1, 3.1 |
+
 ## Wrong guesses
 
 - That the size of the checked document mattered. A check keeps only the version. The batch was unresolved because it began with the check, and a write is routed by its first mutation.

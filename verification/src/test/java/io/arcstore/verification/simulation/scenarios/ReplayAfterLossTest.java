@@ -254,6 +254,16 @@ class ReplayAfterLossTest extends Scenario {
         assertThat(listSavedValues("n1")).filteredOn(NEW_VALUE::equals).hasSize(2);
     }
 
+    @Test
+    void unconditionalWritesAndSinglePatchesLogNoOutcome() {
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        write(Mutation.put(INTACT_ORDER, NEW_VALUE), Mutation.delete(BILLING)).awaitValue();
+        write(Mutation.patch(PROFILE, NEW_VALUE)).awaitValue();
+        write(Mutation.patch(LOST_ORDER, NEW_VALUE)).awaitValue();
+
+        assertThat(getCounter("n1", "logged_outcomes")).isZero();
+    }
+
     private static boolean hasOutcomes(Envelope envelope) {
         return hasEntry(
                 envelope,
