@@ -2,6 +2,7 @@ package io.arcstore.bench;
 
 import io.arcstore.bench.driver.ArcstoreDriver;
 import io.arcstore.bench.driver.Driver;
+import io.arcstore.bench.driver.HttpPageReader;
 import io.arcstore.bench.driver.MongodbDriver;
 import io.arcstore.bench.driver.MongodbDriver.ReadGuarantee;
 import io.arcstore.bench.driver.Peer;
@@ -16,9 +17,11 @@ import io.arcstore.bench.heavy.HeavyUsersCommand;
 import io.arcstore.bench.operations.OperationsCommand;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
+import io.arcstore.client.options.ClusterFile;
 import io.arcstore.client.options.ClusterOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -86,6 +89,13 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Independent Arcstore clients, each with its own connections. They divide --io-threads.")
     private int clientCount = 1;
 
+    @Option(
+            names = "--http-connections",
+            paramLabel = "N",
+            description =
+                    "Read pages through the gateway of a local cluster on up to N connections, and report its CPU time instead of the nodes'.")
+    private int httpConnectionCount;
+
     @Option(names = "--read-connections", paramLabel = "N", description = "For PostgreSQL: the pool for reads.")
     private int readConnectionCount = 24;
 
@@ -112,6 +122,11 @@ public final class BenchCommand implements Callable<Integer> {
             }
             BenchSettings.requireRange("--io-threads", ioThreadCount, 1, 256);
             BenchSettings.requireRange("--clients", clientCount, 1, 1000);
+            BenchSettings.requireRange("--http-connections", httpConnectionCount, 0, 10_000);
+            if (httpConnectionCount > 0
+                    && (peerDirectory != null || cluster.findDirectory().isEmpty())) {
+                throw new IllegalArgumentException("--http-connections cannot be combined with --peer or --seeds");
+            }
             BenchSettings.requireRange("--read-connections", readConnectionCount, 1, 256);
             BenchSettings.requireRange("--write-connections", writeConnectionCount, 1, 256);
             if (cluster.isExplicit() && peerDirectory != null) {
@@ -154,11 +169,21 @@ public final class BenchCommand implements Callable<Integer> {
         List<ArcstoreClient> clients = Stream.generate(() -> ArcstoreClient.connect(options))
                 .limit(clientCount)
                 .toList();
+        if (httpConnectionCount > 0) {
+            ClusterFile local = ClusterFile.load(cluster.findDirectory().orElseThrow());
+            return new ArcstoreDriver(
+                    clients,
+                    new HttpPageReader(
+                            URI.create(local.gateway()), options.token(), httpConnectionCount, ioThreadCount),
+                    settings.getDataset(),
+                    () -> ProcessCpu.getCpuNanos(ProcessHandle.of(local.gatewayPid()).stream()));
+        }
         // The operating system also reports the CPU time of a paused node, and reading it costs the nodes nothing.
         // If every shard asked every node for its status, the bursts of answers would dominate the percentiles.
         boolean pollsStatus = settings.getShard().count() == 1;
         return new ArcstoreDriver(
                 clients,
+                null,
                 settings.getDataset(),
                 () -> cluster.findDirectory()
                         .map(directory -> ProcessCpu.getCpuNanos(new LocalNodes(directory).findProcesses()))

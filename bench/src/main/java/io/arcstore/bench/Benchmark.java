@@ -42,8 +42,8 @@ public final class Benchmark {
      */
     public static Report run(ArcstoreClient client, BenchSettings settings, PrintWriter progress)
             throws InterruptedException {
-        var driver =
-                new ArcstoreDriver(List.of(client), settings.getDataset(), () -> ArcstoreDriver.fetchCpuNanos(client));
+        var driver = new ArcstoreDriver(
+                List.of(client), null, settings.getDataset(), () -> ArcstoreDriver.fetchCpuNanos(client));
         return new Benchmark(driver, settings, progress).run();
     }
 

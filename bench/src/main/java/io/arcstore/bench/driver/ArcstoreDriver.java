@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Arcstore through Java clients, of which each request takes a random one. Closing the driver closes them. */
 public final class ArcstoreDriver implements Driver {
@@ -29,11 +30,17 @@ public final class ArcstoreDriver implements Driver {
             ORDERS.withLimit(Keys.PAGE_ORDER_COUNT));
 
     private final List<ArcstoreClient> clients;
+    private final @Nullable HttpPageReader gateway;
     private final String prefix;
     private final Supplier<Map<String, Long>> cpuNanos;
 
-    /** {@code cpuNanos} supplies the result of {@link #getServerCpuNanos}. */
-    public ArcstoreDriver(List<ArcstoreClient> clients, Dataset dataset, Supplier<Map<String, Long>> cpuNanos) {
+    /** {@code cpuNanos} supplies the result of {@link #getServerCpuNanos}. Pages use {@code gateway} unless it is null. */
+    public ArcstoreDriver(
+            List<ArcstoreClient> clients,
+            @Nullable HttpPageReader gateway,
+            Dataset dataset,
+            Supplier<Map<String, Long>> cpuNanos) {
+        this.gateway = gateway;
         this.clients = List.copyOf(clients);
         this.prefix = dataset.getName() + "_";
         this.cpuNanos = cpuNanos;
@@ -71,11 +78,14 @@ public final class ArcstoreDriver implements Driver {
 
     @Override
     public String getName() {
-        return "arcstore";
+        return gateway == null ? "arcstore" : "arcstore-gateway";
     }
 
     @Override
     public CompletableFuture<Page> readPage(Root root) {
+        if (gateway != null) {
+            return gateway.readPage(prefix + root, PAGE);
+        }
         return selectClient().readAsync(prefix + root, PAGE).thenApply(page -> {
             var documents = new ArrayList<Document>(Keys.PAGE_DOCUMENT_COUNT);
             page.subrings().forEach(subring -> addDocuments(subring, documents));
@@ -135,6 +145,9 @@ public final class ArcstoreDriver implements Driver {
     @Override
     public void close() {
         clients.forEach(ArcstoreClient::close);
+        if (gateway != null) {
+            gateway.close();
+        }
     }
 
     private ArcstoreClient selectClient() {

@@ -1,5 +1,6 @@
 package io.arcstore.bench.heavy;
 
+import static io.arcstore.bench.driver.HttpPageReader.formatRead;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arcstore.routing.Subring;
@@ -13,7 +14,6 @@ import java.net.URI;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.stream.Collectors;
 
 /**
  * The gateway, through a pool of blocking sockets. The JDK's client would pass all responses through one thread, and so
@@ -112,13 +112,5 @@ final class HttpTarget implements Target, Closeable {
             line.append((char) character);
         }
         return line.toString().strip();
-    }
-
-    private static byte[] formatRead(String coordinate, List<Subring> subrings) {
-        return subrings.stream()
-                .map(subring -> "{\"path\":\"" + subring.path() + "\",\"depth\":" + subring.depth() + ",\"limit\":"
-                        + subring.limit() + ",\"order\":\"" + (subring.isDescending() ? "desc" : "asc") + "\"}")
-                .collect(Collectors.joining(",", "{\"coordinate\":\"" + coordinate + "\",\"subrings\":[", "]}"))
-                .getBytes(UTF_8);
     }
 }
