@@ -5,10 +5,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** One of the three ways to call the store. An implementation throws if a call fails. */
-interface Api {
-    void putDocument(String coordinate, byte[] json) throws IOException;
-
-    void patchDocument(String coordinate, byte[] patch) throws IOException;
+interface Api extends DocumentWriter {
 
     byte[] getDocument(String coordinate) throws IOException;
 

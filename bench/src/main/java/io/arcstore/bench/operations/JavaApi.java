@@ -6,19 +6,9 @@ import io.arcstore.routing.SubringResult;
 import java.util.List;
 
 /** Calls the Java client. */
-record JavaApi(ArcstoreClient client) implements Api {
+record JavaApi(ArcstoreClient client) implements Api, JavaDocumentWriter {
     /** The default of the other two interfaces. */
     private static final int PAGE_LIMIT = 10_000;
-
-    @Override
-    public void putDocument(String coordinate, byte[] json) {
-        client.put(coordinate, json);
-    }
-
-    @Override
-    public void patchDocument(String coordinate, byte[] patch) {
-        client.patch(coordinate, patch);
-    }
 
     @Override
     public byte[] getDocument(String coordinate) {
