@@ -7,6 +7,7 @@ import io.arcstore.server.http.HttpService;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.ServerTls;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway implements AutoCloseable {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Of up to 64 KiB each. With Netty's 16, every upload would add 1 MiB to each iteration that a page waits for. */
+    private static final int MAX_READS_PER_ITERATION = 1;
+
     private final EventLoopGroup eventLoops;
     private final ExecutorService workers;
     private final @Nullable ServerTls tls;
@@ -51,6 +55,9 @@ public final class Gateway implements AutoCloseable {
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_ITERATION))
                 .childHandler(new ConnectionInitializer())
                 .bind(options.address())
                 .awaitUninterruptibly();

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,11 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A request to an {@link Endpoint}. It receives its body in parts, and is complete when a handler sees it. */
 public final class ApiRequest {
+    /** A larger body is kept in blocks, because growing one array would copy megabytes at once on the event loop. */
+    private static final int BLOCK_BYTES = 64 << 10;
+
     private final Endpoint<?> endpoint;
     private final HttpHeaders headers;
     private final QueryStringDecoder target;
     private final int maxBodyBytes;
-    private byte[] body = {};
+    private final List<byte[]> fullBlocks = new ArrayList<>();
+    private byte[] lastBlock = {};
+    private int lastBlockLength;
     private int bodyLength;
 
     /** Refuses an unknown or repeated query parameter, a {@code Content-Length} above the limit, and unsafe headers. */
@@ -41,21 +47,39 @@ public final class ApiRequest {
     }
 
     void appendBody(ByteBuf part) {
-        int newLength = bodyLength + part.readableBytes();
-        validateBodyLength(newLength);
-        if (newLength > body.length) {
-            body = Arrays.copyOf(body, Math.max(newLength, Math.min(maxBodyBytes, 2 * body.length)));
+        validateBodyLength(bodyLength + part.readableBytes());
+        for (int offset = part.readerIndex(); offset < part.writerIndex(); ) {
+            if (lastBlockLength == BLOCK_BYTES) {
+                fullBlocks.add(lastBlock);
+                lastBlock = new byte[BLOCK_BYTES];
+                lastBlockLength = 0;
+            }
+            int byteCount = Math.min(part.writerIndex() - offset, BLOCK_BYTES - lastBlockLength);
+            int newLength = lastBlockLength + byteCount;
+            if (newLength > lastBlock.length) {
+                int doubledLength = Math.min(2 * lastBlock.length, Math.min(maxBodyBytes, BLOCK_BYTES));
+                lastBlock = Arrays.copyOf(lastBlock, Math.max(newLength, doubledLength));
+            }
+            part.getBytes(offset, lastBlock, lastBlockLength, byteCount);
+            lastBlockLength = newLength;
+            offset += byteCount;
         }
-        part.getBytes(part.readerIndex(), body, bodyLength, part.readableBytes());
-        bodyLength = newLength;
+        bodyLength += part.readableBytes();
     }
 
     int getBodyLength() {
         return bodyLength;
     }
 
+    /** Joins the blocks at the first call, which for a large body is on a worker thread. */
     public byte[] getBody() {
-        return body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
+        if (lastBlock.length != bodyLength) {
+            ByteBuffer body = ByteBuffer.allocate(bodyLength);
+            fullBlocks.forEach(body::put);
+            fullBlocks.clear();
+            lastBlock = body.put(lastBlock, 0, lastBlockLength).array();
+        }
+        return lastBlock;
     }
 
     /** Returns the values of the header {@code name}, joined by commas as HTTP defines for a repeated header. */

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(90)
 class HttpConnectionTest {
@@ -133,6 +135,20 @@ class HttpConnectionTest {
         assertThat(fixture.exchangeText(head + "2\r\n[1\r\n1\r\n]\r\n0\r\n\r\n"))
                 .startsWith("HTTP/1.1 200");
         assertThat(fixture.getLastBatch().getFirst().json()).asString(UTF_8).isEqualTo("[1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {65_535, 65_536, 65_537, 131_072, 1_000_000})
+    void largeBodyArrivesWhole(int byteCount) throws Exception {
+        String body =
+                '"' + IntStream.range(0, 200_000).boxed().toList().toString().substring(0, byteCount - 2) + '"';
+        for (String request : List.of(
+                formatHead(PUT, "Content-Length: " + byteCount) + body,
+                formatHead(PUT, "Transfer-Encoding: chunked") + Integer.toHexString(byteCount) + "\r\n" + body
+                        + "\r\n0\r\n\r\n")) {
+            assertThat(fixture.exchangeText(request)).startsWith("HTTP/1.1 200");
+            assertThat(fixture.getLastBatch().getFirst().json()).isEqualTo(body.getBytes(UTF_8));
+        }
     }
 
     @Test
