@@ -57,6 +57,11 @@ public final class PositionCodec {
 
     /** Returns the text of the coordinate of a stored document. Unlike {@link #decode}, it does not validate the segments. */
     public static String decodePath(Position position) {
+        return new String(decodeUtf8Path(position), StandardCharsets.UTF_8);
+    }
+
+    /** Returns the result of {@link #decodePath} in UTF-8. */
+    public static byte[] decodeUtf8Path(Position position) {
         byte[] bytes = position.bytes();
         byte[] path = new byte[bytes.length];
         int length = 0;
@@ -77,7 +82,7 @@ public final class PositionCodec {
             path[length++] = '/';
             start = end;
         } while (start < bytes.length);
-        return new String(path, 0, length - 1, StandardCharsets.UTF_8);
+        return Arrays.copyOf(path, length - 1);
     }
 
     /** Returns the last segment of the coordinate at {@code position}, without decoding the others. */

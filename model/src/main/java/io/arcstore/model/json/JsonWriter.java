@@ -9,16 +9,29 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.io.NumberOutput;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 
 /** Writes one compact JSON object in UTF-8, and embeds documents with their exact bytes. */
 public final class JsonWriter {
+    private static final int MAX_LONG_CHARACTERS = 20;
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
             .build();
 
     private final OutputStream output;
     private final JsonGenerator generator;
+    private final byte[] digits = new byte[MAX_LONG_CHARACTERS];
+
+    /** The name of a field that each document of a page has. It is escaped and encoded once. */
+    public static final class FieldName {
+        private final SerializedString encoded;
+
+        public FieldName(String name) {
+            encoded = new SerializedString(name);
+        }
+    }
 
     private JsonWriter(OutputStream output, JsonGenerator generator) {
         this.output = output;
@@ -44,6 +57,18 @@ public final class JsonWriter {
         return this;
     }
 
+    /** Adds a string whose characters are {@code utf8}, which must be valid UTF-8. */
+    public JsonWriter addUtf8String(FieldName name, byte[] utf8) {
+        generator.writeName(name.encoded).writeUTF8String(utf8, 0, utf8.length);
+        return this;
+    }
+
+    /** Adds {@code value} as a string of decimal digits. */
+    public JsonWriter addDecimalString(FieldName name, long value) {
+        generator.writeName(name.encoded).writeRawUTF8String(digits, 0, NumberOutput.outputLong(value, digits, 0));
+        return this;
+    }
+
     public JsonWriter addLong(String name, long value) {
         generator.writeNumberProperty(name, value);
         return this;
@@ -61,7 +86,11 @@ public final class JsonWriter {
 
     /** Adds a field whose value is {@code json}, which must be a valid document. */
     public JsonWriter addDocument(String name, byte[] json) {
-        generator.writeName(name).writeRawValue("").flush();
+        return addDocument(new FieldName(name), json);
+    }
+
+    public JsonWriter addDocument(FieldName name, byte[] json) {
+        generator.writeName(name.encoded).writeRawValue("").flush();
         try {
             output.write(json);
         } catch (IOException failure) {

@@ -304,7 +304,7 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
                         response,
                         service.stallTimeout.dividedBy(PROGRESS_CHECKS_PER_STALL_TIMEOUT),
                         replyReservation::isDelayingOthers)
-                : channel.writeAndFlush(response);
+                : writeSmallResponse(response);
         transmission.addListener(write -> {
             chargeBytes(-chargedBytes);
             replyReservation.release();
@@ -317,6 +317,16 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
                 resumeInput();
             }
         });
+    }
+
+    /**
+     * Sends {@code response} after the input of this iteration, so that the system calls of all responses are consecutive; see
+     * journal/gateway-cpu.md.
+     */
+    private ChannelFuture writeSmallResponse(FullHttpResponse response) {
+        ChannelFuture transmission = channel.write(response);
+        channel.eventLoop().execute(channel::flush);
+        return transmission;
     }
 
     private void resumeInput() {

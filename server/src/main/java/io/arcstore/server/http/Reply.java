@@ -8,9 +8,15 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -34,6 +40,13 @@ public record Reply(
 
     private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
     private static final int MAX_DIRECT_BYTES = 64 << 10;
+    private static final HttpHeadersFactory UNVALIDATED_HEADERS =
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+    private static final AsciiString CONTENT_TYPE = AsciiString.cached("Content-Type");
+    private static final AsciiString CONTENT_LENGTH = AsciiString.cached("Content-Length");
+    private static final AsciiString CACHE_CONTROL = AsciiString.cached("Cache-Control");
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("X-Content-Type-Options");
+    private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
     public static Reply ofBytes(String contentType, byte[] bytes) {
         return new Reply(
@@ -97,14 +110,15 @@ public record Reply(
 
     FullHttpResponse renderResponse() {
         ByteBuf content = body.get();
-        FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
-        response.headers()
-                .set("Content-Type", contentType)
-                .setInt("Content-Length", content.readableBytes())
-                .set("Cache-Control", "no-store")
-                .set("X-Content-Type-Options", "nosniff");
-        headers.forEach(response.headers()::set);
-        return response;
+        // Only the entries of headers need validation; the other values never come from a request.
+        HttpHeaders head = (headers.isEmpty() ? UNVALIDATED_HEADERS : DefaultHttpHeadersFactory.headersFactory())
+                .newHeaders()
+                .add(CONTENT_TYPE, contentType)
+                .addInt(CONTENT_LENGTH, content.readableBytes())
+                .add(CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+        headers.forEach(head::set);
+        return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content, head, EmptyHttpHeaders.INSTANCE);
     }
 
     static HttpResponseStatus getStatus(ErrorCode code) {

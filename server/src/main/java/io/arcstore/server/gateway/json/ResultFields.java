@@ -9,6 +9,7 @@ import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Stripe;
 import io.arcstore.model.Usage;
 import io.arcstore.model.json.JsonWriter;
+import io.arcstore.model.json.JsonWriter.FieldName;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.Page;
@@ -16,11 +17,15 @@ import java.util.Objects;
 
 /** Adds the fields of a result to a JSON object. */
 public final class ResultFields {
+    private static final FieldName COORDINATE = new FieldName("coordinate");
+    private static final FieldName DOCUMENT = new FieldName("document");
+
     private ResultFields() {}
 
     public static void addDocument(JsonWriter writer, Document document) {
-        writer.addString("coordinate", document.getPath());
-        Versions.addVersion(writer, document.getVersion()).addDocument("document", document.getJson());
+        writer.addUtf8String(
+                COORDINATE, PositionCodec.decodeUtf8Path(document.stored().position()));
+        Versions.addVersion(writer, document.getVersion()).addDocument(DOCUMENT, document.getJson());
     }
 
     public static void addPage(JsonWriter writer, Page page) {

@@ -1,10 +1,13 @@
 package io.arcstore.server.gateway.json;
 
 import io.arcstore.model.json.JsonWriter;
+import io.arcstore.model.json.JsonWriter.FieldName;
 import java.util.OptionalLong;
 
 /** Versions are decimal strings in JSON, because a JavaScript number cannot hold every {@code long}. */
 public final class Versions {
+    private static final FieldName VERSION = new FieldName("version");
+
     private Versions() {}
 
     /** Returns the version whose canonical form is {@code text}, if there is one. */
@@ -18,6 +21,6 @@ public final class Versions {
     }
 
     public static JsonWriter addVersion(JsonWriter writer, long version) {
-        return writer.addString("version", Long.toString(version));
+        return writer.addDecimalString(VERSION, version);
     }
 }
