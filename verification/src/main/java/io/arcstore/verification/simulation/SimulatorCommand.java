@@ -40,6 +40,12 @@ public final class SimulatorCommand implements Callable<Integer> {
             description = "Instead of running seeds, measure messages and delays in a cluster of this size.")
     private int scaleNodeCount;
 
+    @Option(
+            names = "--split-root",
+            description =
+                    "Instead of running seeds, measure the p50 and p99 of a split root in ms, beside slow and lost leaders.")
+    private boolean measuresSplitRoot;
+
     @Option(names = "--help", usageHelp = true, description = "Print this help.")
     boolean isHelpRequested;
 
@@ -57,6 +63,10 @@ public final class SimulatorCommand implements Callable<Integer> {
         if (scaleNodeCount > 0) {
             new ScaleMeasurement(firstSeed, scaleNodeCount, System.out::println, isTracing ? System.out::println : null)
                     .runPhases();
+            return 0;
+        }
+        if (measuresSplitRoot) {
+            new SplitRootMeasurement(firstSeed, System.out::println).runPhases();
             return 0;
         }
         AtomicLong nextSeed = new AtomicLong(firstSeed);

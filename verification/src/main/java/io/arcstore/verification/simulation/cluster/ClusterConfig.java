@@ -26,7 +26,12 @@ import java.util.stream.IntStream;
  *     from n{@code i}, which is its preferred leader. The controller starts on the last nodes, and prefers the very last.
  */
 public record ClusterConfig(
-        int nodeCount, int arcCount, ClusterSettings settings, NodeOptions options, NodeFactory nodeFactory) {
+        int nodeCount,
+        int arcCount,
+        ClusterSettings settings,
+        NodeOptions options,
+        NodeFactory nodeFactory,
+        int zoneCount) {
     /** Selects the initial placement of a production cluster. */
     public static final int PLANNED_ARCS = 0;
 
@@ -49,23 +54,32 @@ public record ClusterConfig(
                 defaults.maxArcBytes(),
                 defaults.rebuildDelayMillis(),
                 arcCount == PLANNED_ARCS ? defaults.replicasPerNode() : 0);
-        return new ClusterConfig(nodeCount, arcCount, settings, NodeOptions.createDefault(HEAP_BYTES), Node::new);
+        return new ClusterConfig(nodeCount, arcCount, settings, NodeOptions.createDefault(HEAP_BYTES), Node::new, 1);
     }
 
     public ClusterConfig withSettings(ClusterSettings newSettings) {
-        return new ClusterConfig(nodeCount, arcCount, newSettings, options, nodeFactory);
+        return new ClusterConfig(nodeCount, arcCount, newSettings, options, nodeFactory, zoneCount);
     }
 
     public ClusterConfig withOptions(NodeOptions newOptions) {
-        return new ClusterConfig(nodeCount, arcCount, settings, newOptions, nodeFactory);
+        return new ClusterConfig(nodeCount, arcCount, settings, newOptions, nodeFactory, zoneCount);
     }
 
     public ClusterConfig withNodeFactory(NodeFactory newFactory) {
-        return new ClusterConfig(nodeCount, arcCount, settings, options, newFactory);
+        return new ClusterConfig(nodeCount, arcCount, settings, options, newFactory, zoneCount);
+    }
+
+    public ClusterConfig withZoneCount(int newZoneCount) {
+        return new ClusterConfig(nodeCount, arcCount, settings, options, nodeFactory, newZoneCount);
     }
 
     static Member createMember(String nodeId) {
-        return new Member(nodeId, Network.getAddress(nodeId), "default", nodeId, 1, false);
+        return createMember(nodeId, 0);
+    }
+
+    private static Member createMember(String nodeId, int zoneIndex) {
+        return new Member(
+                nodeId, Network.getAddress(nodeId), zoneIndex == 0 ? "default" : "zone" + zoneIndex, nodeId, 1, false);
     }
 
     static String getNodeId(int index) {
@@ -74,7 +88,7 @@ public record ClusterConfig(
 
     TopologyDelta createTopology() {
         List<Member> members = IntStream.range(0, nodeCount)
-                .mapToObj(index -> createMember(getNodeId(index)))
+                .mapToObj(index -> createMember(getNodeId(index), index % zoneCount))
                 .toList();
         if (arcCount == PLANNED_ARCS) {
             return InitialPlacement.create(CLUSTER_ID, settings, members);
