@@ -119,14 +119,15 @@ final class Election {
                 .toList();
     }
 
-    void startTransferElection() {
+    void startWithoutPreVote() {
         if (!replica.isLeader() && canCampaign()) {
             startRound(replica.getTerm() + 1, false, false);
         }
     }
 
     void onVoteRequest(String candidateId, VoteRequest request) {
-        boolean isGranted = !replica.log.getEnd().isAfter(getLogEnd(request));
+        boolean hasLaterLog = replica.log.getEnd().isAfter(getLogEnd(request));
+        boolean isGranted = !hasLaterLog;
         if (request.isPreVote()) {
             replica.forgetLeader(candidateId);
             replica.contactFollower(candidateId);
@@ -145,6 +146,13 @@ final class Election {
             castVote(request, () -> host.send(candidateId, reply));
         } else {
             host.send(candidateId, reply);
+        }
+        if (hasLaterLog
+                && !request.isPreVote()
+                && request.term() == replica.getTerm()
+                && replica.leaderCheck.hasRecentVerdict()) {
+            // The late leader has reached this follower with more entries than the candidate, so only this one can win.
+            startWithoutPreVote();
         }
     }
 

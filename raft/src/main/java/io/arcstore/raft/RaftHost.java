@@ -32,6 +32,9 @@ public interface RaftHost {
      */
     void onTermChanged();
 
+    /** Reports that the followers have deposed {@code nodeId} as late, so that the leadership should not return to it soon. */
+    void onLateLeaderReplaced(String nodeId);
+
     /** Asks for the state machine to be replaced by a snapshot from {@code leaderId}. It is repeated until that happens. */
     void requestSnapshot(String leaderId);
 

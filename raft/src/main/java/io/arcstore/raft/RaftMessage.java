@@ -1,6 +1,7 @@
 package io.arcstore.raft;
 
 import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 
@@ -64,4 +65,18 @@ public sealed interface RaftMessage {
     /** Asks an up-to-date follower to start an election at once, to transfer the leadership. */
     @Tag(27685)
     record TimeoutNow(long term) implements RaftMessage {}
+
+    /**
+     * Measures a round trip for a {@link LeaderCheck}.
+     *
+     * @param startsCheck whether the receiver is to check the leader too
+     */
+    @Tag(27701)
+    @Since(5)
+    record LatencyProbe(long term, long sentNanos, boolean startsCheck) implements RaftMessage {}
+
+    /** Returns the {@code sentNanos} of a {@link LatencyProbe}, with the verdict of the sender's own check. */
+    @Tag(27702)
+    @Since(5)
+    record LatencyReply(long term, long sentNanos, boolean isLeaderLate) implements RaftMessage {}
 }

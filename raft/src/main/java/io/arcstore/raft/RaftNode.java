@@ -25,6 +25,7 @@ public final class RaftNode {
     final RaftLog log;
     final RaftHost host;
     final LogPersistence persistence;
+    final LeaderCheck leaderCheck;
 
     private final Election election;
     private final Follower follower;
@@ -44,6 +45,7 @@ public final class RaftNode {
         this.persistence = new LogPersistence(log, host, this::onDurable);
         this.election = new Election(this);
         this.follower = new Follower(this);
+        this.leaderCheck = new LeaderCheck(this);
     }
 
     /** Draws the incarnation id of a new instance. */
@@ -156,7 +158,13 @@ public final class RaftNode {
             acceptLeader(senderId);
             follower.onAppend(senderId, append);
         } else if (message instanceof TimeoutNow) {
-            election.startTransferElection();
+            election.startWithoutPreVote();
+        } else if (message instanceof RaftMessage.LatencyProbe probe) {
+            leaderCheck.onProbe(senderId, probe);
+        } else if (message instanceof RaftMessage.LatencyReply reply) {
+            if (leaderCheck.onReply(senderId, reply)) {
+                election.startWithoutPreVote();
+            }
         } else if (leader != null && message instanceof AppendAccepted accepted) {
             leader.onAccepted(senderId, accepted);
         } else if (leader != null && message instanceof AppendRejected rejected) {
@@ -177,7 +185,13 @@ public final class RaftNode {
         if (leader != null && !leader.hasLiveQuorum()) {
             stepDown();
         }
-        return leader != null ? leader.tick() : election.tick();
+        boolean isCheckingLeader = leaderCheck.tick();
+        return (leader != null ? leader.tick() : election.tick()) || isCheckingLeader;
+    }
+
+    /** On a follower, reports that a request waits for the leader. The followers replace a leader that both then find late. */
+    public void checkLeader() {
+        leaderCheck.requestCheck();
     }
 
     /** Reports a new {@link PeerState} of a node, or that it has restarted. */
@@ -227,6 +241,7 @@ public final class RaftNode {
             stepDown();
             follower.onNewTerm();
             election.onNewTerm();
+            leaderCheck.onNewTerm();
         }
     }
 

@@ -12,6 +12,7 @@ final class ScriptedNode implements RaftHost {
     final String id;
     final List<LogSlice> disk = new ArrayList<>();
     final List<String> snapshotRequests = new ArrayList<>();
+    final List<String> replacedLeaderIds = new ArrayList<>();
     RaftNode replica;
     boolean isDiskHeld;
     boolean canLead = true;
@@ -103,6 +104,11 @@ final class ScriptedNode implements RaftHost {
 
     @Override
     public void onTermChanged() {}
+
+    @Override
+    public void onLateLeaderReplaced(String nodeId) {
+        replacedLeaderIds.add(nodeId);
+    }
 
     @Override
     public boolean isRollbackAccepted() {

@@ -6,37 +6,30 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One {@link PartitionStep} of a client. It ends with STALE_EPOCH once the partition is known to have been split. */
 final class PartitionCall extends ReadCall {
-    // While a partition is written, a follower's scan rarely validates, and a leader's may wait for an earlier commit
-    // pause.
-    private static final long LEADER_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-    private static final long MAX_LEADER_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+    /** A leader's scan may wait for an earlier commit pause, and a hedge takes a further round trip, from the follower to the leader. */
+    private static final double LEADER_HEDGE_DELAY_RATIO = 1.5;
 
     private final Arc partition;
     private final Request.Read read;
     private final PartitionStep step;
-    private final boolean needsLeader;
 
-    /** With {@code needsLeader} it calls the leader, which alone can pause commits, and otherwise the best owner. */
     PartitionCall(
             RouterContext context,
             ReadPlan plan,
             Arc partition,
             List<Scan> scans,
             PartitionStep step,
-            boolean needsLeader,
             long timeoutNanos,
             Consumer<ArcReply> callback) {
         super(context, plan, timeoutNanos, callback);
         this.partition = partition;
         this.read = new Request.Read(partition.id(), partition.getEpoch(), plan.root(), scans, step);
         this.step = step;
-        this.needsLeader = needsLeader;
     }
 
     @Override
@@ -61,16 +54,22 @@ final class PartitionCall extends ReadCall {
     @Override
     @Nullable
     Peer findPreferredReader(Route route) {
-        Peer leader = needsLeader ? context.table().findMemberPeer(route.leader) : null;
-        boolean isUnreachable = leader != null
-                && leader.isSilent()
-                && !leader.hasBecomeSilentAfter(dispatcher.getNanos() - MAX_LEADER_SILENCE_NANOS);
-        return isUnreachable ? null : leader;
+        Peer leader = step.needsLeader() ? context.table().findMemberPeer(route.leader) : null;
+        if (leader == null || leader.isSilent()) {
+            return null;
+        }
+        // A slow leader has probably been replaced. The best owner is then its successor, or forwards the scan and
+        // names it.
+        boolean isHintDoubtful =
+                step.kind() == PartitionStep.Kind.SCAN && (leader.isStalled() || leader.isReportedSlow);
+        return isHintDoubtful ? null : leader;
     }
 
     @Override
     long getMinHedgeDelayNanos(Route route) {
-        return needsLeader ? LEADER_HEDGE_DELAY_NANOS : 0;
+        return step.needsLeader()
+                ? (long) (LEADER_HEDGE_DELAY_RATIO * context.hedgePolicy().getDelayNanos())
+                : 0;
     }
 
     @Override

@@ -157,21 +157,22 @@ final class SplitRootReader {
                 pauseNanos = PartitionStep.MAX_COMMIT_PAUSE_NANOS;
             }
             scannedPartitions.put(partition.id(), new Scanned(scans.get(0), isPaused));
-            PartitionStep step = createStep(PartitionStep.Kind.SCAN, partition, pauseNanos, limit);
-            callPartition(partition, scans, step, isPaused, callback);
+            PartitionStep step = createStep(PartitionStep.Kind.SCAN, partition, pauseNanos, limit, isPaused);
+            callPartition(partition, scans, step, callback);
         }
 
         @Override
         public void readPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
             scannedPartitions.put(partition.id(), new Scanned(scans.get(0), false));
-            callPartition(partition, scans, createStep(PartitionStep.Kind.READ, partition, 0, limit), false, callback);
+            callPartition(partition, scans, createStep(PartitionStep.Kind.READ, partition, 0, limit, false), callback);
         }
 
         @Override
         public void readVersion(Arc partition, Consumer<Response> callback) {
             Scanned scanned = Objects.requireNonNull(scannedPartitions.get(partition.id()));
-            PartitionStep step = createStep(PartitionStep.Kind.VALIDATE, partition, 0, ScanLimit.FULL_REPLY);
-            callPartition(partition, List.of(scanned.scan()), step, scanned.isPaused(), callback);
+            PartitionStep step =
+                    createStep(PartitionStep.Kind.VALIDATE, partition, 0, ScanLimit.FULL_REPLY, scanned.isPaused());
+            callPartition(partition, List.of(scanned.scan()), step, callback);
         }
 
         @Override
@@ -257,12 +258,13 @@ final class SplitRootReader {
             return Math.max(0, read.timeoutNanos() - (getNanos() - read.startNanos()));
         }
 
-        private PartitionStep createStep(PartitionStep.Kind kind, Arc partition, long pauseNanos, ScanLimit limit) {
-            return new PartitionStep(kind, partition.splitEpoch(), commitPauseId, pauseNanos, rank, limit.maxBytes());
+        private PartitionStep createStep(
+                PartitionStep.Kind kind, Arc partition, long pauseNanos, ScanLimit limit, boolean needsLeader) {
+            return new PartitionStep(
+                    kind, partition.splitEpoch(), commitPauseId, pauseNanos, rank, limit.maxBytes(), needsLeader);
         }
 
-        private void callPartition(
-                Arc partition, List<Scan> scans, PartitionStep step, boolean needsLeader, Consumer<Response> callback) {
+        private void callPartition(Arc partition, List<Scan> scans, PartitionStep step, Consumer<Response> callback) {
             long timeoutNanos = Math.min(getRemainingNanos(), STEP_TIMEOUT_NANOS);
             context.dispatcher()
                     .start(new PartitionCall(
@@ -271,7 +273,6 @@ final class SplitRootReader {
                             partition,
                             scans,
                             step,
-                            needsLeader,
                             timeoutNanos,
                             reply -> callback.accept(convertReply(partition, reply))));
         }

@@ -31,6 +31,8 @@ public enum Counter {
     /** Times that an arc evicted unexpired write results to bound memory. */
     RESULT_TRIMS,
     LEADERSHIPS_GAINED,
+    /** Leaders of partitions that this node and the other follower have deposed as late. */
+    LATE_LEADERS_REPLACED,
     /** Rounds of heartbeats in which this node was slower than its peers. */
     SLOW_ROUNDS,
     MEMBERSHIP_CHANGES,
@@ -49,6 +51,8 @@ public enum Counter {
     CROSS_ARC_READ_CONFLICTS,
     /** Versions of partitions that this node read for clients that coordinate their own reads across arcs. */
     PARTITION_VALIDATIONS,
+    /** Scans and validations of such clients that this node has forwarded to a leader. */
+    FORWARDED_STEPS,
     /** Scans of empty intervals that cross-arc reads skipped because of a seal. */
     SEALED_SCANS_SKIPPED,
     /** Times that a replica found new damage beyond parity among its documents. */

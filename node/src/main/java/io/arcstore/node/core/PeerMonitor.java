@@ -45,6 +45,8 @@ public final class PeerMonitor {
     /** How long a peer is reachable before it is given leaderships, so that a flapping node is not. */
     private static final long STABLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    private static final int LATE_LEADER_SLOW_ROUNDS = 20;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
 
     private final String ownId;
@@ -75,6 +77,7 @@ public final class PeerMonitor {
         long incarnation;
         long leadershipDigest;
         long heartbeatsSinceRound;
+        int presumedSlowRoundCount;
         boolean isSharingArc;
         boolean isHeard;
         boolean wasSlow;
@@ -88,7 +91,7 @@ public final class PeerMonitor {
 
         boolean isSlow() {
             DelayReport report = link.findReport();
-            return report != null && report.isSlow();
+            return presumedSlowRoundCount > 0 || (report != null && report.isSlow());
         }
     }
 
@@ -128,17 +131,16 @@ public final class PeerMonitor {
         return isWaiting ? PeerState.REACHABLE : peer.state;
     }
 
-    /** Returns what {@code nodeId}, which may be this node, has last concluded about itself. */
+    /** Returns what {@code nodeId}, which may be this node, has last concluded about itself, or SLOW after {@link #recordLateLeader}. */
     public NodeSpeed getSpeed(String nodeId) {
         if (nodeId.equals(ownId)) {
             return detector.isSlow() ? NodeSpeed.SLOW : NodeSpeed.NORMAL;
         }
         Peer peer = peers.get(nodeId);
-        DelayReport report = peer == null ? null : peer.link.findReport();
-        if (report == null) {
+        if (peer == null || peer.link.findReport() == null) {
             return NodeSpeed.UNKNOWN;
         }
-        return report.isSlow() ? NodeSpeed.SLOW : NodeSpeed.NORMAL;
+        return peer.isSlow() ? NodeSpeed.SLOW : NodeSpeed.NORMAL;
     }
 
     public boolean isSlow(String nodeId) {
@@ -157,12 +159,20 @@ public final class PeerMonitor {
             if (peer.isSharingArc && peer.state.isReachable() && peer.link.findReport() != null) {
                 links.add(peer.link);
             }
+            peer.presumedSlowRoundCount = Math.max(0, peer.presumedSlowRoundCount - 1);
             hasChanged |= peer.isSharingArc && advanceLeadershipReturn(peer);
         }
         long diskNanos = Math.max(maxSyncNanos, isApplyingBlocked ? ActivityTimer.ACTIVE_INTERVAL_NANOS : 0);
         boolean wasSlow = detector.isSlow();
         detector.completeRound(links, TimeUnit.NANOSECONDS.toMicros(diskNanos));
         return hasChanged || detector.isSlow() != wasSlow;
+    }
+
+    /** Treats a peer that was deposed as a late leader as slow, until it has had the time to reach its own verdict. */
+    public void recordLateLeader(String peerId) {
+        Peer peer = getPeer(peerId);
+        peer.presumedSlowRoundCount = LATE_LEADER_SLOW_ROUNDS;
+        peer.leadershipReturn.recordSlowness(scheduler.getNanos());
     }
 
     public NodeHealth getOwnHealth() {
@@ -286,6 +296,9 @@ public final class PeerMonitor {
             peer.isHearingThisNode &=
                     !peer.isSharingArc || nowNanos - peer.lastHeartbeatNanos < HEARTBEAT_TIMEOUT_NANOS;
             peer.isHeard &= silenceNanos < SILENCE_TIMEOUT_NANOS;
+            // Without a shared arc the silence is mutual, so the next frame does not show that the peer hears this
+            // node.
+            peer.isHearingThisNode &= peer.isHeard || peer.isSharingArc;
         } else if (peer.isHeard && silenceNanos >= ActivityTimer.IDLE_INTERVAL_NANOS + SILENCE_TIMEOUT_NANOS) {
             activity.recordActivity();
         }

@@ -36,6 +36,8 @@ final class PartitionReader {
     private final ReadConfirmer confirmer;
     private final ArcScanner scanner;
     private final CommitPauses commitPauses;
+    private final StepForwarder forwarder;
+    private final ValidationCache validations = new ValidationCache();
 
     PartitionReader(NodeContext context, ReplicaRegistry replicas, ReadConfirmer confirmer, ArcScanner scanner) {
         this.context = context;
@@ -44,6 +46,11 @@ final class PartitionReader {
         this.confirmer = confirmer;
         this.scanner = scanner;
         this.commitPauses = new CommitPauses(context.scheduler());
+        this.forwarder = new StepForwarder(
+                context.scheduler(),
+                context.calls(),
+                context.counters(),
+                scanner.getMemory().getSmallBytes());
     }
 
     /** A read without scans includes every committed write to the root with {@code rootHash}, which may stand for all roots. */
@@ -75,8 +82,10 @@ final class PartitionReader {
                     "a partition step needs scans inside a partition of a split root; arc " + arc.id() + " is none"));
         } else {
             boolean isScan = step.kind() == PartitionStep.Kind.SCAN;
+
             if (step.kind() == PartitionStep.Kind.VALIDATE) {
                 context.counters().increment(Counter.PARTITION_VALIDATIONS);
+                validations.recordArrival(step.commitPauseId());
             }
             ReadPartition partitionRead = new ReadPartition(
                     arc.id(),
@@ -87,7 +96,13 @@ final class PartitionReader {
                     isScan ? Math.clamp(step.commitPauseNanos(), 0, PartitionStep.MAX_COMMIT_PAUSE_NANOS) : 0,
                     ScanLimit.FULL_REPLY.stopBytes(),
                     Math.clamp(step.maxBytes(), 0, ScanLimit.FULL_REPLY.maxBytes()));
-            new ClientRead(replica, partitionRead, step.rank(), tentativeRead, channel, responder).start(isScan);
+            forwarder.routeStep(
+                    replica,
+                    read,
+                    tentativeRead,
+                    responder,
+                    () -> new ClientRead(replica, partitionRead, step, tentativeRead, channel, responder)
+                            .start(isScan));
         }
     }
 
@@ -101,24 +116,24 @@ final class PartitionReader {
     }
 
     private final class ClientRead extends PendingRead {
-        private final long rank;
+        private final PartitionStep step;
         private final Request.@Nullable TentativeRead tentativeRead;
 
         ClientRead(
                 ArcReplica replica,
                 ReadPartition read,
-                long rank,
+                PartitionStep step,
                 Request.@Nullable TentativeRead tentativeRead,
                 ReplyChannel channel,
                 Consumer<Response> responder) {
             super(replica, read, read.root().getRootHash(), channel, responder);
-            this.rank = rank;
+            this.step = step;
             this.tentativeRead = tentativeRead;
         }
 
         @Override
         long getRank() {
-            return rank;
+            return step.rank();
         }
 
         @Override
@@ -133,12 +148,16 @@ final class PartitionReader {
 
         @Override
         Response createResult(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
+            long version = step.kind() == PartitionStep.Kind.VALIDATE && getLeaderTerm() != 0
+                    ? validations.resolveVersion(
+                            getReplica().getArcId(), step.commitPauseId(), getLeaderTerm(), lastVersion)
+                    : lastVersion;
             Response.ReadResult result = new Response.ReadResult(
                     context.topology().get().getEpoch(),
                     machine.getAppliedIndex(),
                     getNodes(),
                     results,
-                    new PartitionStep.State(lastVersion, getReplica().getRaft().getLeaderId()));
+                    new PartitionStep.State(version, getReplica().getRaft().getLeaderId()));
             return createResponse(result, context.peers().isSlow(context.nodeId()));
         }
     }
@@ -160,11 +179,28 @@ final class PartitionReader {
             this.responder = responder;
         }
 
+        /** A new leader can pause commits only after its first one, which takes about two round trips. */
+        void start(boolean isValidatedLater) {
+            if (read.commitPauseNanos() > 0 && isBecomingLeader()) {
+                getReplica()
+                        .await(
+                                () -> !isBecomingLeader(),
+                                context.getNanos() + read.commitPauseNanos(),
+                                () -> startBarrier(isValidatedLater));
+            } else {
+                startBarrier(isValidatedLater);
+            }
+        }
+
+        private boolean isBecomingLeader() {
+            return getReplica().getRaft().isLeader() && !getReplica().getRaft().isEstablishedLeader();
+        }
+
         /**
          * A scan that {@code isValidatedLater} needs no barrier: if this state is stale, the validation finds a later version. A
          * follower that stands in for a pausing leader still catches up first, because that partition is being written.
          */
-        void start(boolean isValidatedLater) {
+        private void startBarrier(boolean isValidatedLater) {
             ArcStateMachine machine = getReplica().findMachine();
             if (machine != null
                     && isValidatedLater
@@ -185,7 +221,9 @@ final class PartitionReader {
             ArcReplica replica = getReplica();
             if (!isCurrent(machine)) {
                 onFailed(ErrorCode.STALE_EPOCH, "has split");
-            } else if (read.commitPauseNanos() > 0 && replica.getRaft().isEstablishedLeader()) {
+            } else if (read.commitPauseNanos() > 0
+                    && replica.getRaft().isEstablishedLeader()
+                    && !validations.hasArrival(read.commitPauseId())) {
                 commitPauses.acquire(
                         replica,
                         new CommitPauses.Reader(

@@ -102,6 +102,11 @@ public abstract class ReadBarrier {
         return leaderTerm == 0 ? passedIndex : 0;
     }
 
+    /** Returns the term in which the barrier has passed on an established leader, or 0. */
+    protected final long getLeaderTerm() {
+        return leaderTerm;
+    }
+
     protected final ArcReplica getReplica() {
         return replica;
     }

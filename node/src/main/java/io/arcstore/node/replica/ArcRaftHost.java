@@ -2,6 +2,7 @@ package io.arcstore.node.replica;
 
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
+import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.NodeHealth;
@@ -67,6 +68,12 @@ final class ArcRaftHost implements RaftHost {
     @Override
     public void onTermChanged() {
         replica.getDurable().recordHardState();
+    }
+
+    @Override
+    public void onLateLeaderReplaced(String nodeId) {
+        context.counters().increment(Counter.LATE_LEADERS_REPLACED);
+        context.peers().recordLateLeader(nodeId);
     }
 
     @Override

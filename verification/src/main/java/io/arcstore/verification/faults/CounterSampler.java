@@ -19,6 +19,8 @@ final class CounterSampler implements AutoCloseable {
             "partition_validations",
             "cross_arc_reads",
             "slow_rounds",
+            "forwarded_steps",
+            "late_leaders_replaced",
             "leaderships_gained",
             "dictionaries_added",
             "snapshots_installed",

@@ -27,6 +27,8 @@ class SimulationTest {
             "members_removed",
             "node_cross_arc_reads",
             "node_partition_validations",
+            "node_forwarded_steps",
+            "node_late_leaders_replaced",
             "node_cross_arc_writes",
             "node_cross_arc_read_conflicts",
             "fault_at_BeginTransaction",

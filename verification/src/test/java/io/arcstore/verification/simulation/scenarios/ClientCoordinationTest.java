@@ -15,6 +15,7 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.SlowNodeFault;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
@@ -174,17 +175,108 @@ class ClientCoordinationTest extends Scenario {
     @Test
     void slowLeaderDoesNotExtendTheCommitPausesOfOtherPartitions() {
         createPartitions();
-        MessageHold replies = holdMessages(envelope ->
-                envelope.senderId().equals("n1") && envelope.receiverId().equals(client.getId()));
+        MessageHold replies = holdMessages(envelope -> envelope.senderId().equals("n1")
+                && (envelope.receiverId().equals(client.getId()) || envelope.carries(PeerMessage.CallReply.class)));
         client.get(BILLING).awaitValue();
         List<Envelope> scans = recordMessages(envelope -> isStep(envelope, Kind.SCAN));
 
         Reply<Page> read = client.read(PAGE);
         cluster.runFor(20 * MILLISECOND);
-        assertThat(scans).extracting(Envelope::receiverId).containsExactly("n1");
+        assertThat(scans).extracting(Envelope::receiverId).isNotEmpty().isSubsetOf(OWNERS);
         replies.release();
 
         assertThat(awaitValues(read)).containsExactly(OLD_VALUE, OLD_VALUE);
+    }
+
+    @Test
+    void followerForwardsTheStepsOfACommitPause() {
+        createPartitions();
+        long oldVersion = awaitVersion(operator.callNode("n2", createStep(Kind.SCAN, 1)));
+        Reply<Long> write = client.put(BILLING, NEW_VALUE);
+        cluster.runFor(20 * MILLISECOND);
+        assertThat(write.isDone()).isFalse();
+
+        assertThat(awaitVersion(operator.callNode("n3", createStep(Kind.VALIDATE, 1))))
+                .isEqualTo(oldVersion);
+
+        cluster.runFor(10 * MILLISECOND);
+        assertThat(write.isDone()).isTrue();
+        assertThat(inspector.findLeader(ARC_ID)).isEqualTo("n1");
+    }
+
+    @Test
+    void hedgeOfAValidationGetsTheVersionOfTheFirstCopy() {
+        createPartitions();
+        long oldVersion = awaitVersion(sendStep(Kind.VALIDATE, 1));
+        long newVersion = client.put(BILLING, NEW_VALUE).awaitValue();
+
+        assertThat(awaitVersion(operator.callNode("n2", createStep(Kind.VALIDATE, 1))))
+                .isEqualTo(oldVersion);
+        assertThat(awaitVersion(sendStep(Kind.VALIDATE, 2))).isEqualTo(newVersion);
+    }
+
+    /** No probe confirms the first copy, which the deposed leader answers tentatively. */
+    @Test
+    void reelectedLeaderDoesNotRepeatTheValidationOfAnEarlierTerm() {
+        createPartitions();
+        enableUntilHealed(getLoop("n1")::setClockFrozen);
+        isolateNodes("n1");
+        long newVersion = createClientOf("n2", "n3").put(BILLING, NEW_VALUE).awaitValue();
+        assertThat(operator.callNode("n1", new Request.TentativeRead(createStep(Kind.VALIDATE, 1), "n2", true))
+                        .awaitValue())
+                .isInstanceOf(Response.TentativeResult.class);
+        healCluster();
+        awaitPreferredLeaders();
+
+        assertThat(awaitVersion(sendStep(Kind.VALIDATE, 1)))
+                .as("the validated version")
+                .isEqualTo(newVersion);
+    }
+
+    @Test
+    void scanThatArrivesAfterItsValidationPausesNoCommit() {
+        createPartitions();
+        sendStep(Kind.VALIDATE, 1).awaitValue();
+        sendStep(Kind.SCAN, 1).awaitValue();
+
+        Reply<Long> write = client.put(BILLING, NEW_VALUE);
+        cluster.runFor(10 * MILLISECOND);
+
+        assertThat(write.isDone()).isTrue();
+    }
+
+    @Test
+    void pageReplacesADelayedLeaderWhoseLeadershipThenStaysAway() {
+        createPartitions();
+        addRepair(SlowNodeFault.DELAY.injectInto(
+                cluster, "n1", cluster.getEnvironment().random()));
+
+        client.read(PAGE);
+        cluster.runFor(100 * MILLISECOND);
+
+        assertThat(inspector.findLeader(ARC_ID)).isEqualTo("n2");
+        long leadershipCount = getCounter("n1", "leaderships_gained");
+        healCluster();
+        cluster.runFor(4 * SECOND);
+        assertThat(getCounter("n1", "leaderships_gained")).isEqualTo(leadershipCount);
+        awaitLeader(ARC_ID, "n1");
+    }
+
+    /** Only n3 holds the acknowledged write, and does not know that it is committed. */
+    @Test
+    void pageDoesNotWaitForTheSilenceTimeoutOfALostLeader() {
+        createPartitions();
+        holdMessages(envelope ->
+                envelope.senderId().equals("n1") && envelope.receiverId().equals("n2"));
+        Reply<Long> write = client.put(BILLING, NEW_VALUE);
+        write.addListener(cluster.getNode("n1")::cutPower);
+        write.awaitValue();
+        long startNanos = getNanos();
+
+        assertThat(awaitValues(client.read(PAGE))).containsExactly(NEW_VALUE, OLD_VALUE);
+
+        assertThat(getNanos() - startNanos).isLessThan(100 * MILLISECOND);
+        assertThat(getCounter("n3", "late_leaders_replaced")).isOne();
     }
 
     @Test
@@ -214,11 +306,15 @@ class ClientCoordinationTest extends Scenario {
 
     /** Sends a step for the billing to its leader, with the longest commit pause. {@code rank} also identifies that pause. */
     private Reply<Response> sendStep(Kind kind, long rank) {
+        return operator.callNode("n1", createStep(kind, rank));
+    }
+
+    private Request.Read createStep(Kind kind, long rank) {
         Arc arc = inspector.getArc(BILLING);
         Scan scan = new Scan(Interval.ofDocument(inspector.getPosition(BILLING)), false, 1, Integer.MAX_VALUE);
-        PartitionStep step = new PartitionStep(kind, arc.splitEpoch(), rank, Long.MAX_VALUE, rank, Long.MAX_VALUE);
-        return operator.callNode(
-                "n1", new Request.Read(arc.id(), arc.getEpoch(), inspector.getPosition(ROOT), List.of(scan), step));
+        PartitionStep step =
+                new PartitionStep(kind, arc.splitEpoch(), rank, Long.MAX_VALUE, rank, Long.MAX_VALUE, true);
+        return new Request.Read(arc.id(), arc.getEpoch(), inspector.getPosition(ROOT), List.of(scan), step);
     }
 
     private static long awaitVersion(Reply<Response> reply) {

@@ -34,6 +34,8 @@ enum PlantedBug implements Runnable {
     SKIP_CROSS_ARC_VALIDATION,
     SKIP_CLIENT_VALIDATION,
     SKIP_VALIDATION_PROBE,
+    REPEAT_VALIDATION_OF_OTHER_READ,
+    REPEAT_VALIDATION_OF_EARLIER_TERM,
     SKIP_SEAL_CHECK,
     LOSE_SEALS_IN_SNAPSHOT,
     LOSE_SEALS_IN_SPLIT,
@@ -75,6 +77,10 @@ enum PlantedBug implements Runnable {
             case RECOVER_WITHOUT_CONTROLLER -> List.of(runCallbackAtOnce("raft.Election", "confirmInvolvedNodes"));
             case SKIP_READ_PROBE -> List.of(replaceCalls("node.read.ReadConfirmer", "isQuorum", 1));
             case IGNORE_CONFIRMING_VOTER_TERM -> List.of(replaceCalls("node.read.ReadConfirmer", "term", 0L));
+            case REPEAT_VALIDATION_OF_OTHER_READ ->
+                List.of(replaceCalls("node.crossarc.PartitionReader$ClientRead", "commitPauseId", 0L));
+            case REPEAT_VALIDATION_OF_EARLIER_TERM ->
+                List.of(replaceCalls("node.crossarc.ValidationCache", "isFromTerm", 1));
             case IGNORE_PROBED_TERM -> List.of(replaceCalls("protocol.Response$TentativeResult", "term", 0L));
             case IGNORE_PROBED_INCARNATION_ID, ACCEPT_PROBE_OF_OLD_DISK ->
                 List.of(replaceCalls("protocol.Response$TentativeResult", "formsQuorumWith", 1));
@@ -153,6 +159,7 @@ enum PlantedBug implements Runnable {
             case ACKNOWLEDGE_OVERWRITTEN_ENTRY -> "AppendAccepted";
             case VOTE_FROM_OLD_DISK, RECOVER_WITHOUT_CONTROLLER -> "was committed with term|expected: UNAVAILABLE";
             case TRUST_OLD_DISK -> "was committed with term|expected: UNAVAILABLE";
+            case REPEAT_VALIDATION_OF_EARLIER_TERM -> "the validated version";
             case TRUST_UNSYNCED_TERM -> "the incarnation id";
             case IGNORE_LOST_ENTRIES -> "expected: UNAVAILABLE";
             case FORGET_RECOVERY_TERM, FORGET_TERM_OF_EMPTY_REPLICA ->
@@ -171,6 +178,7 @@ enum PlantedBug implements Runnable {
                     IGNORE_UNWRITTEN_CHANGES,
                     SKIP_SINGLE_PARTITION_PROBE,
                     SKIP_CLIENT_VALIDATION,
+                    REPEAT_VALIDATION_OF_OTHER_READ,
                     SKIP_VALIDATION_PROBE,
                     SKIP_CROSS_ARC_VALIDATION -> "\"old\"";
             case SKIP_EPOCH_CHECK_AT_APPLY -> "the next version";
@@ -277,7 +285,11 @@ enum PlantedBug implements Runnable {
                 runScript(new SplitTest(), SplitTest::batchAcrossPartitionsIsNeverHalfVisible);
             case SKIP_CROSS_ARC_VALIDATION ->
                 runScript(new SplitTest(), SplitTest::readAcrossPartitionsNeverShowsALaterWriteWithoutAnEarlierOne);
-            case SKIP_CLIENT_VALIDATION ->
+            case REPEAT_VALIDATION_OF_EARLIER_TERM ->
+                runScript(
+                        new ClientCoordinationTest(),
+                        ClientCoordinationTest::reelectedLeaderDoesNotRepeatTheValidationOfAnEarlierTerm);
+            case SKIP_CLIENT_VALIDATION, REPEAT_VALIDATION_OF_OTHER_READ ->
                 runScript(new ClientCoordinationTest(), ClientCoordinationTest::scanOfALaggingFollowerIsRejected);
             case SKIP_VALIDATION_PROBE ->
                 runScript(new ClientCoordinationTest(), ClientCoordinationTest::deposedLeaderDoesNotValidateItsOwnScan);
