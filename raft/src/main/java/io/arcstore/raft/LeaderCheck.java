@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the two followers of three voters replace a slow or silent leader within about 50 ms, while a request waits for it. Each
+ * Lets the two followers of three voters replace a slow or silent leader within about 40 ms, while a request waits for it. Each
  * measures its round trips to the leader and to the other. A timely reply of the leader ends the check. If both find the leader
  * late, the first in voter order starts an election.
  *
@@ -24,7 +24,7 @@ final class LeaderCheck {
     private static final int MIN_FOLLOWER_REPLIES = 2;
 
     /** The late round trips must add up to this. Less costs the requests less than an election and the return of the leadership. */
-    private static final long MIN_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
+    private static final long MIN_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** The sum continues across shorter gaps, because a node with a starved CPU answers some probes in time. */
     private static final long MAX_LATENESS_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
