@@ -74,6 +74,4 @@ Nodes with `--lazy-heap` or less than 1 GiB of heap skip it, so local clusters a
 
 ## Open
 
-- A split can log a peer as reachable, unreachable 6 ms later, and reachable again after 80 ms. By the code, the first heartbeat between two nodes that
-  begin to share an arc says that its sender has heard nothing, while `PeerMonitor` still has the opposite from an earlier time. It is not changed.
 - Refused connections still cost the I/O threads 330 to 910 ms of stack traces in those 25 s, inside the JDK and Netty.

@@ -84,6 +84,7 @@ Once leaderships left slow nodes, the same faults on a stripe's leader gave thes
 | 5% loss | 4.7 / 248 | 3.1 / 125 |
 
 **The target of 30 ms is missed in the last three**, because the transfer takes more than 1% of the phase. Followers could serve an entry that both hold, but the leader's own reads assume that only it commits.
+[split-root-leaders.md](split-root-leaders.md) has the design that replaced the late hedge.
 
 Not built: reading the slow partition last and linearizably needs only one slow round trip, but pauses all healthy partitions for that long.
 
