@@ -34,7 +34,23 @@ Two planted bugs, which ignore the term and the id of the read, each return a st
 One-way delays are up to 1.8 ms, and 2% of the messages take up to 6 ms more. That gives the seller a median of 6.4 ms and shoppers one of 2.5, near the real 7.3 and 3.1. Each fault except the rotating one hits a stripe's leader.
 The figures are the p99 in ms over 30 s.
 
-TABLE
+| Phase | Page before | Page after | Worst order before | After | Worst other write, after |
+|---|---|---|---|---|---|
+| The split and its moves | 12.7, 19.4, 18.5 | 12.5, 13.0, 13.0 | 10.6 | 10.3 | 8.4 |
+| No fault | 12.2, 12.2, 11.7 | 11.5, 12.2, 11.8 | 9.9 | 10.0 | 7.9 |
+| Capped disk | 12.5, 13.0, 13.5 | 11.5, 12.3, 11.6 | 10.5 | 10.2 | 8.5 |
+| 30 ms of delay | 90, 90, 95 | 12.8, 13.5, 12.6 | 33 | 10.7 | 8.9 |
+| 5% loss | 112, 192, 211 | 13.7, 15.7, 41 | 130 | 14.5 | 9.9 |
+| Starved CPU | 45, 60, 44 | 12.4, 15.8, 13.5 | 24 | 10.8 | 8.8 |
+| Freezes | 29, 36, 23 | 12.8, 12.8, 12.2 | 19.9 | 10.3 | 8.5 |
+| Loss of a zone | 144, 475, 314 | 14.6, 14.7, 15.7 | 176 | 11.9 | 10.4 |
+| Its return | 12.6, 12.6, 17.2 | 11.5, 12.1, 12.1 | 10.4 | 10.1 | 8.6 |
+| The delay rotates every 3 s | 156, 141, 156 | 17.8, 17.4, 17.9 | 93 | 16.8 | 66 |
+| All CPUs starved | 106, 137, 145 | 141, 148, 118 | 101 | 99 | 67 |
+
+No call failed. No leadership moved without a fault, or with all CPUs starved.
+
+**One run with loss misses both targets.** We did not trace it. In two of four further runs, which had 13 to 16 ms, the leadership returned to the lossy node, which does not always call itself slow, and was taken away again.
 
 ## What each change gained
 
