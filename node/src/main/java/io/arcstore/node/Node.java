@@ -5,6 +5,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.ActivityTimer;
+import io.arcstore.node.core.BulkPacer;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.NodeContext;
@@ -87,6 +88,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements NodeEndpoint {
     private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long STOP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long CATCH_UP_BYTES_PER_SECOND = 4 << 20;
 
     private final NodePorts ports;
     private final NodeContext context;
@@ -101,6 +103,7 @@ public final class Node implements NodeEndpoint {
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final BacklogAdmission backlogAdmission;
+    private final BulkPacer catchUpPacer;
     private final RepairService repair;
     private final ReadConfirmer confirmer;
     private final ReadService reads;
@@ -161,6 +164,7 @@ public final class Node implements NodeEndpoint {
         repair = new RepairService(context, replicas, snapshotReceiver, ports.savedFiles());
         confirmer = new ReadConfirmer(context);
         ArcScanner scanner = new ArcScanner(context);
+        catchUpPacer = new BulkPacer(scheduler, scanner.getPageActivity(), CATCH_UP_BYTES_PER_SECOND);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
         reads = new ReadService(context, replicas, confirmer, scanner, crossArc);
         writes = new WriteService(context, replicas, scanner, crossArc::requestUnsealing);
@@ -475,6 +479,11 @@ public final class Node implements NodeEndpoint {
         @Override
         public void requestSnapshot(ArcReplica replica, String leaderId) {
             snapshotReceiver.requestSnapshot(replica, leaderId);
+        }
+
+        @Override
+        public boolean admitCatchUp(long byteCount) {
+            return catchUpPacer.tryCharge(byteCount);
         }
 
         @Override

@@ -143,6 +143,10 @@ final class Leader {
     void sendNewEntries() {
         long retainIndex = getRetainIndex();
         for (Progress progress : followers.values()) {
+            if (!progress.isStreaming()) {
+                progress.updatePacing(
+                        !isTransferring() && replica.getMembership().hasQuorum(this::canVoteWithoutDelay));
+            }
             progress.sendNewEntries(retainIndex);
             progress.announceCommit(retainIndex);
         }
@@ -158,6 +162,11 @@ final class Leader {
         }
         isActive |= transfer.tick();
         return isActive || log.getCommitIndex() < log.getLastIndex();
+    }
+
+    private boolean canVoteWithoutDelay(Voter voter) {
+        Progress progress = followers.get(voter.nodeId());
+        return canVote(voter) && (progress == null || progress.isStreaming());
     }
 
     private long getMatchIndex(Voter voter) {

@@ -9,11 +9,16 @@ import java.util.concurrent.TimeUnit;
 /**
  * Replication from a leader to one node. It probes with empty appends until the logs match, then pipelines entries.
  * A reply with a new incarnation id comes from a new instance, whose log is unknown, so everything starts over.
+ *
+ * <p>A node that is far behind gets as many bytes as the log grows by, and those that {@link RaftHost#admitCatchUp} allows. So it
+ * catches up at any write rate, without a burst. See journal/moments-of-change.md.
  */
 final class Progress {
     private static final long UNKNOWN_INCARNATION_ID = Voter.DEMOTED;
     private static final int MAX_APPEND_BYTES = 1 << 20;
     private static final int MAX_UNACKNOWLEDGED_BYTES = 8 << 20;
+    private static final int MAX_UNPACED_BYTES = 16 << 10;
+    private static final int CATCH_UP_STEP_BYTES = 64 << 10;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_ANNOUNCEMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -28,6 +33,11 @@ final class Progress {
     private long matchIndex;
     /** The last index sent, or while probing the index that is probed. */
     private long sentIndex;
+
+    private boolean isPaced;
+
+    /** While paced, how many bytes at the end of the log may stay unsent. */
+    private long withheldBytes;
 
     private long sentCommitIndex;
     private long acknowledgedCommitIndex;
@@ -100,16 +110,38 @@ final class Progress {
         }
     }
 
+    /** Returns whether the node is known to have been sent nearly all committed entries. */
+    boolean isStreaming() {
+        return !isProbing && !isPaced && countMissedBytes() <= MAX_UNPACED_BYTES;
+    }
+
+    /** Pacing starts over when the node can take entries again, because the log has grown meanwhile. */
+    void updatePacing(boolean isAllowed) {
+        if (!isAllowed || isProbing || !replica.isReachable(nodeId)) {
+            isPaced = false;
+        } else if (!isPaced) {
+            isPaced = true;
+            withheldBytes = countMissedBytes();
+        }
+    }
+
+    private long countMissedBytes() {
+        return sentIndex < log.getCommitIndex() ? log.getByteCount(sentIndex, log.getCommitIndex()) : 0;
+    }
+
     void sendNewEntries(long retainIndex) {
         while (!isProbing && sentIndex < log.getLastIndex() && replica.isReachable(nodeId)) {
+            long dueBytes =
+                    isPaced ? log.getByteCount(sentIndex, log.getLastIndex()) - withheldBytes : MAX_APPEND_BYTES;
             if (sentIndex < log.getBaseIndex()) {
                 sendEmptyAppend(retainIndex);
-            } else if (log.getByteCount(matchIndex, sentIndex) < MAX_UNACKNOWLEDGED_BYTES) {
+            } else if (dueBytes > 0 && log.getByteCount(matchIndex, sentIndex) < MAX_UNACKNOWLEDGED_BYTES) {
                 if (matchIndex == sentIndex) {
                     retryDeadlineNanos = replica.host.getNanos() + RETRY_NANOS;
                 }
-                LogSlice slice = log.getSlice(sentIndex, MAX_APPEND_BYTES);
+                LogSlice slice = log.getSlice(sentIndex, Math.min(dueBytes, MAX_APPEND_BYTES));
                 sentIndex += slice.entries().size();
+                isPaced &= sentIndex < log.getLastIndex();
                 send(slice.previousIndex(), slice.entries(), retainIndex, Urgency.IMMEDIATE);
             } else {
                 return;
@@ -153,6 +185,11 @@ final class Progress {
                 && !hasApplyBacklog;
         if (isCurrent || !replica.isReachable(nodeId)) {
             return false;
+        }
+        while (isPaced
+                && withheldBytes > 0
+                && replica.host.admitCatchUp(Math.min(withheldBytes, CATCH_UP_STEP_BYTES))) {
+            withheldBytes = Math.max(0, withheldBytes - CATCH_UP_STEP_BYTES);
         }
         if (replica.host.getNanos() - retryDeadlineNanos >= 0) {
             sendEmptyAppend(retainIndex);

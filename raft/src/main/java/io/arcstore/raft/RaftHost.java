@@ -23,6 +23,9 @@ public interface RaftHost {
         send(nodeId, message, Urgency.IMMEDIATE);
     }
 
+    /** Returns whether {@code byteCount} more bytes of missed entries may go to a node that no quorum waits for. */
+    boolean admitCatchUp(long byteCount);
+
     /** Stores a part of the log after those stored before, and calls {@code onDurable} once all of them are durable. */
     void persist(LogSlice slice, Runnable onDurable);
 

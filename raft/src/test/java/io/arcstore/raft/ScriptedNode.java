@@ -16,6 +16,7 @@ final class ScriptedNode implements RaftHost {
     RaftNode replica;
     boolean isDiskHeld;
     boolean canLead = true;
+    long catchUpBudgetBytes = Long.MAX_VALUE;
     NodeSpeed speed = NodeSpeed.NORMAL;
 
     private final ScriptedGroup group;
@@ -92,6 +93,15 @@ final class ScriptedNode implements RaftHost {
     @Override
     public void send(String nodeId, RaftMessage message, Urgency urgency) {
         group.send(new ScriptedGroup.Envelope(id, nodeId, message));
+    }
+
+    @Override
+    public boolean admitCatchUp(long byteCount) {
+        if (catchUpBudgetBytes < byteCount) {
+            return false;
+        }
+        catchUpBudgetBytes -= byteCount;
+        return true;
     }
 
     @Override

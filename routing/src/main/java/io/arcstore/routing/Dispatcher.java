@@ -144,7 +144,7 @@ final class Dispatcher {
         removeAbandoned(callId);
         Attempt attempt = removeAttempt(callId);
         if (attempt != null) {
-            attempt.peer.markDown();
+            attempt.peer.markDown(getNanos());
             attempt.call.onFailure(attempt, mayHaveArrived);
             advance(attempt.call, getNanos());
         }

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 abstract class OwnerSelection {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final int CALL_AGE_PER_BACKOFF = 32;
+
+    /** A retry is late by at most a quarter of its wait. More retries would double the load of the nodes that survive a zone. */
+    private static final int CALL_AGE_PER_BACKOFF = 4;
 
     final RouterContext context;
     private List<Peer> refusingPeers = List.of();

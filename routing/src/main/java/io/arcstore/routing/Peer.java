@@ -15,6 +15,11 @@ final class Peer {
     private static final long MIN_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A node that was silent or down for this long first has to catch up, and to accept the connections of all clients. */
+    private static final long MIN_SCORED_ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final double SCORE_AFTER_ABSENCE = 0.5;
+
     final String address;
     final QueueEstimate queue = new QueueEstimate();
     final TailScore readScore = new TailScore();
@@ -42,6 +47,7 @@ final class Peer {
     private long lastAnswerNanos = -1;
     private long lastTimelyAnswerNanos = -1;
     private long silenceDetectionNanos;
+    private long failureNanos;
     private boolean isDown;
     private boolean isStalled;
     private boolean isSilent;
@@ -54,6 +60,11 @@ final class Peer {
 
     void onAnswer(long sentNanos, int queueLength, long nowNanos) {
         queue.recordAnswer(nowNanos - sentNanos, queueLength, nowNanos);
+        if ((isSilent && nowNanos - silenceDetectionNanos >= MIN_SCORED_ABSENCE_NANOS)
+                || (isDown && nowNanos - failureNanos >= MIN_SCORED_ABSENCE_NANOS)) {
+            readScore.raiseTo(SCORE_AFTER_ABSENCE, nowNanos);
+            probeScore.raiseTo(SCORE_AFTER_ABSENCE, nowNanos);
+        }
         lastAnswerNanos = nowNanos;
         isDown = false;
         disconnectReason = null;
@@ -68,7 +79,8 @@ final class Peer {
         }
     }
 
-    void markDown() {
+    void markDown(long nowNanos) {
+        failureNanos = isDown ? failureNanos : nowNanos;
         isDown = true;
     }
 

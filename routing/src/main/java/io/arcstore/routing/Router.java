@@ -77,7 +77,7 @@ public final class Router {
     /** Like {@link #onDisconnected(String)}, except for the requests in {@code unsentCallIds}, which were not sent. */
     public void onDisconnected(String address, String reason, List<Long> unsentCallIds) {
         Peer peer = table.getPeer(address);
-        peer.markDown();
+        peer.markDown(dispatcher.getNanos());
         peer.disconnectReason = reason;
         dispatcher.onDisconnected(address, unsentCallIds);
     }

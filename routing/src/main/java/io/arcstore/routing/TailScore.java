@@ -29,6 +29,11 @@ final class TailScore {
         slownessSum += slowness;
     }
 
+    void raiseTo(double minScore, long nowNanos) {
+        completeIntervals(nowNanos);
+        completedScore = Math.max(completedScore, minScore);
+    }
+
     boolean hasTimelyAttemptAfter(long nanos) {
         return lastTimelyNanos > nanos;
     }

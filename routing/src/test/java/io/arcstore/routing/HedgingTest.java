@@ -67,6 +67,20 @@ class HedgingTest {
     }
 
     @Test
+    void nodeGetsNoReadsInTheFirstSecondsAfterALongPause() {
+        fixture.pausedNodes.add("n1");
+        startRead();
+        fixture.takeRequest("n1");
+        fixture.advanceMillis(5);
+        fixture.answerRead(fixture.takeRequest("n2"));
+        assertThat(Stream.generate(this::runReadAndWait).limit(50)).containsOnly("n2");
+
+        fixture.pausedNodes.clear();
+        assertThat(Stream.generate(this::runReadAndWait).limit(50)).containsOnly("n2");
+        assertThat(Stream.generate(this::runReadAndWait).limit(150)).endsWith("n1");
+    }
+
+    @Test
     void overloadOfAllNodesIsNotAmplified() {
         int requestCount = 0;
         for (int millis = 0; millis < 1000; millis++) {

@@ -142,7 +142,7 @@ class WriteOutcomeTest {
         fixture.advanceMillis(110);
         fixture.sendResponse(fixture.takeRequest("n2"), staleLowWatermark);
         fixture.sendResponse(first, Response.ErrorResponse.of(ErrorCode.NOT_OWNER, ""));
-        fixture.advanceMillis(10);
+        fixture.advanceMillis(30);
 
         Request.Write next = fixture.takeRequest("n2").asWrite();
         assertThat(next.lowWatermark()).isEqualTo(900);

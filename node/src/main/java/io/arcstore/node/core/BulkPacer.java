@@ -73,7 +73,8 @@ public final class BulkPacer {
         }
     }
 
-    private boolean tryCharge(long byteCount) {
+    /** Returns whether {@code byteCount} bytes may start now, and if so delays the following ones. */
+    public boolean tryCharge(long byteCount) {
         long nowNanos = scheduler.getNanos();
         if (pages.isActive() && nowNanos - nextStartNanos < 0) {
             return false;

@@ -61,6 +61,11 @@ final class ArcRaftHost implements RaftHost {
     }
 
     @Override
+    public boolean admitCatchUp(long byteCount) {
+        return replicas.getEnvironment().admitCatchUp(byteCount);
+    }
+
+    @Override
     public void persist(LogSlice slice, Runnable onDurable) {
         replica.getDurable().appendEntries(slice, () -> runUnlessClosed(onDurable));
     }

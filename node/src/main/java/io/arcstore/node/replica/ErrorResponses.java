@@ -11,10 +11,11 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -147,13 +148,12 @@ public final class ErrorResponses {
 
     /** The topology learns of a split or a move only later, and not at all while the controller is down. */
     private List<Arc> findRoutes(long arcId, @Nullable ArcStateMachine machine, @Nullable Position root) {
-        Set<Arc> routes = new LinkedHashSet<>();
+        List<Arc> routes = new ArrayList<>();
         Placement placement = context.topology().get().findPlacement(arcId);
         if (placement != null) {
             routes.add(placement.arc());
         }
         if (machine != null) {
-            routes.removeIf(arc -> arc.revision() < machine.getArc().revision());
             routes.add(machine.getArc());
             if (placement == null
                     || placement.arc().splitEpoch() < machine.getArc().splitEpoch()) {
@@ -163,6 +163,10 @@ public final class ErrorResponses {
                 routes.addAll(context.topology().get().getArcIndex().findOverlapping(Interval.ofSubtree(root)));
             }
         }
-        return List.copyOf(routes);
+        Map<Long, Arc> newestById = new LinkedHashMap<>();
+        for (Arc arc : routes) {
+            newestById.merge(arc.id(), arc, (first, second) -> second.revision() > first.revision() ? second : first);
+        }
+        return List.copyOf(newestById.values());
     }
 }

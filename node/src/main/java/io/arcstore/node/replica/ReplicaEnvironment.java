@@ -8,6 +8,9 @@ public interface ReplicaEnvironment {
     /** See {@link RaftHost#requestSnapshot}. */
     void requestSnapshot(ArcReplica replica, String leaderId);
 
+    /** See {@link RaftHost#admitCatchUp}. */
+    boolean admitCatchUp(long byteCount);
+
     /** Calls {@code onCurrent} once the topology of this node has every epoch committed before this call, or never. */
     void confirmTopology(long arcId, Runnable onCurrent);
 

@@ -225,7 +225,11 @@ final class PeerTransport implements Transport {
                             channel.pipeline()
                                     .addLast(tls.getIdentity()
                                             .dialer()
-                                            .newHandler(channel.alloc(), address.getHostString(), address.getPort()));
+                                            .newHandler(
+                                                    channel.alloc(),
+                                                    address.getHostString(),
+                                                    address.getPort(),
+                                                    ServerTls.HANDSHAKE_EXECUTOR));
                         }
                         channel.pipeline().addLast(connection);
                     }

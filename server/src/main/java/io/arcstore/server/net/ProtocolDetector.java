@@ -29,8 +29,9 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         byte firstByte = input.getByte(input.readerIndex());
         List<ChannelHandler> handlers = List.of();
         if (firstByte == TLS_HANDSHAKE && tls != null) {
-            handlers =
-                    List.of(tls.getIdentity().acceptor().newHandler(context.alloc()), new ProtocolDetector(null, http));
+            handlers = List.of(
+                    tls.getIdentity().acceptor().newHandler(context.alloc(), ServerTls.HANDSHAKE_EXECUTOR),
+                    new ProtocolDetector(null, http));
         } else if (firstByte >= 'A' && firstByte <= 'Z') {
             handlers = http.createHandlers(context.channel());
         }

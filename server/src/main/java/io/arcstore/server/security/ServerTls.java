@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +20,9 @@ public final class ServerTls {
     public static final String CA_FILE = "ca.crt";
     public static final String CERTIFICATE_FILE = "tls.crt";
     public static final String KEY_FILE = "tls.key";
+
+    /** Runs the certificate checks of handshakes. They are too rare to be compiled, and take up to 20 ms each. */
+    public static final Executor HANDSHAKE_EXECUTOR = Thread::startVirtualThread;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ServerTls.class);
 

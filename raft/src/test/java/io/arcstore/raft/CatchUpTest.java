@@ -1,0 +1,60 @@
+package io.arcstore.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CatchUpTest {
+    private static final int MISSED_ENTRY_COUNT = 100;
+    private static final String COMMAND = "x".repeat(8 << 10);
+
+    private final ScriptedGroup group = new ScriptedGroup("a", "b", "c");
+    private final ScriptedNode leader = group.getNode("a");
+    private final ScriptedNode follower = group.getNode("c");
+
+    @BeforeEach
+    void reconnectFollowerWithoutBudget() {
+        group.isolate("c");
+        for (int count = 0; count < MISSED_ENTRY_COUNT; count++) {
+            leader.propose(COMMAND);
+        }
+        group.run();
+        leader.catchUpBudgetBytes = 0;
+        group.reconnect("c");
+        group.run();
+    }
+
+    @Test
+    void missedEntriesAreSentAsTheHostAdmitsThem() {
+        assertThat(follower.getCommittedCommands().size()).isZero();
+
+        leader.catchUpBudgetBytes = 16L * COMMAND.length();
+        group.run();
+        assertThat(follower.getCommittedCommands().size()).isEqualTo(16);
+
+        leader.catchUpBudgetBytes = Long.MAX_VALUE;
+        group.run();
+        assertThat(follower.getCommittedCommands().size()).isEqualTo(MISSED_ENTRY_COUNT);
+        assertThat(group.runTick()).isFalse();
+    }
+
+    @Test
+    void newEntriesDoNotIncreaseTheLag() {
+        for (int count = 0; count < 30; count++) {
+            leader.propose(COMMAND);
+        }
+        group.run();
+
+        assertThat(leader.getCommittedCommands().size()).isEqualTo(MISSED_ENTRY_COUNT + 30);
+        assertThat(follower.getCommittedCommands().size()).isEqualTo(30);
+    }
+
+    @Test
+    void followerThatTheQuorumNeedsIsNotPaced() {
+        group.isolate("b");
+        group.propose("y");
+
+        assertThat(leader.getCommittedCommands().size()).isEqualTo(MISSED_ENTRY_COUNT + 1);
+    }
+}
