@@ -69,6 +69,15 @@ The steps were built together, so only these were measured apart. The figures co
 
 At 10,500 orders a second, with the limit of 35 ms, 10 s of delay on a leader had a page p99 of 14.7 ms and an order p99 of 12.5, against 10.0 for other writes, in one run.
 
+## Checks
+
+Seeds 1 to 3,000 ran with the limit of 35 ms, and the next 4,500 with 20 ms. They forwarded 147,000 steps, 4,049 of them checked a leader, and none had a wrong answer. A run of the fault harness with pauses, kills and
+network faults, with the limit of 35 ms, had 238,183 linearizable operations and 2,263 forwarded steps.
+
+**Seeds 5296 and 7196 fail a check of progress**: beside requests of the maximum size, one write reaches its timeout of 5 s in a run without faults. No leader was replaced in either, and we did not find the cause.
+Before this change their longest writes were retried for 2.8 and 2.0 s. In 114 other seeds of that kind, which pass on both builds, 31 writes were retried for over 2 s before and 30 after, and the longest for 5.0 and 4.7 s.
+So such writes were already close to the timeout.
+
 ## The peer that was unreachable at a split
 
 `PeerMonitor` remembered that a former peer had heard this node. That peer's next frame made it reachable, and the heartbeat in the same frame unreachable, which counted as an outage and postponed its leaderships.
