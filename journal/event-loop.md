@@ -52,4 +52,4 @@ sleeping 7% and the codec 10%. Nothing else exceeds 5%.
 ## The gateway
 
 A request crossed from the HTTP loop to the client's loop and back. They now share their loops, so one thread serves it. On a busy machine a page took 108 and 121 µs in the gateway before, and 118 and 94 after.
-That is within the noise, and **the target of 40 µs is missed**. No second design was built.
+That is within the noise, and **the target of 40 µs is missed**. [gateway-cpu.md](gateway-cpu.md) has the profile and the later attempts.

@@ -116,3 +116,41 @@ A comparison needs an idle machine.
 
 The nodes have a cause of their own, in both versions: the first overload and the first flood make them recompile. C2 then took 0.5 to 1 of the two cores, and the first
 step above capacity served about half of the step before it, or less.
+
+## Recompilation
+
+CPU time by thread, for each second of `scripts/faults overload`, with the nodes on two cores and the clients on four, shows two causes of its failure.
+
+**A third of the peak leaves no idle time.** The peak comes from large batches. At a third of it the batches are small, the nodes use about 90% of their two cores,
+and the three event loops wait for a core about as long as they run. Every collection or flush then delays pages, with or without an overload.
+
+**The first flood invalidates the compiled read path.** Its reads have one scan instead of three, so their list has another class, and they take other branches. `-Xlog:deoptimization` shows about 20 methods per node.
+The compiler then took 0.6 to 0.9 of the two cores for five seconds, because each method had inlined much of the path. The flooding clients also share the JVM of the measured ones:
+they encode 600,000 requests into heap buffers, which takes a core for a second and deoptimizes its codec.
+
+A driver ran 18,000 calls/s after 60 s of warm-up, and then connected the twelve clients. One run each, at a load average of 30 to 50 on 32 cores.
+
+| Nodes | C2 after the flood, CPU-seconds | Page p99 in each of the first six seconds, ms |
+|---|---|---|
+| 51dbc58 | 3.9 | 256, 229, 88, 104, 58, 119 |
+| `-XX:CompilerThreadPriority=10`, which did not lower the compiler's share | 4.2 | 289, 110, 72, 61, 132, 15 |
+| **`-XX:FreqInlineSize=80 -XX:InlineSmallCode=800 -XX:MaxInlineLevel=6`** | 0.6 | 213, 36, 18, 54, 8, 7 |
+| The same, with the compiler, the collector and flushes at nice 6 to 12 | 0.5 | 71, 51, 25, 22, 13, 26 |
+| Trap limits of 0 and no type speculation, with the default inlining | 0.5 | 90, 16, 34, 44, 82, 15, and 16 to 80 before the flood |
+
+Three clusters on the same three cores were then saturated in turn, nine times for 2 s after their warm-up.
+
+| Nodes | Event loops, µs per call | C2 since the start, CPU-seconds | C2 after a flood |
+|---|---|---|---|
+| 51dbc58 | 24.6 | 66 | 2.4 |
+| **Less inlining** | 25.2 | 23 | 0.5 |
+| Also trap limits of 0 | 30.6 | 22 | 0.3 |
+
+Less inlining costs 3 to 4% on a saturated loop, and is kept. The trap limits cost a quarter. Lower priorities were not kept: the gain is from one run, and a saturated node would hardly compile.
+
+| Whole command, one run each | Peak calls/s | Kept at 5x | p99 before | p99 after | Floods: refused/s | Floods: p99 |
+|---|---|---|---|---|---|---|
+| 51dbc58 | 63,466 | 86% | 76 ms | 28 ms | 378 | 1,352 ms |
+| 2a5c115, while the host took up to a quarter of the cores' time | 55,208 | 87% | 79 ms | 39 ms | 0 | 295 ms |
+
+**Both latency checks still fail.** On these six cores the p99 is five times the budget before any overload.
