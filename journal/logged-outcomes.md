@@ -56,4 +56,28 @@ An entry is committed before anyone knows its outcome, and the outcome is commit
 No client has been told a result. The write has no effect, is saved, and ends with `OUTCOME_UNKNOWN`. A read in that round may have seen it; only making pages wait for the second entry would prevent that.
 It skips one version, so that versions can only rise and no condition matches other content.
 
-A stripe split has the same window, and is then evaluated without the lost documents. Entries from before the finalization of an upgrade have no outcomes at all.
+Entries from before the finalization of an upgrade have no outcomes at all. `scrub --accept-loss` reports how many it could not decide.
+
+A child arc inherits the results of its parent, but not its unlogged outcomes. It can therefore answer a retry in that one round, and this write would be undecidable although it was acknowledged.
+It is counted and saved like the others. We found this by reading, and built nothing for it.
+
+## Review
+
+A review by a non-author found no divergence and no wrong answer without damage. `LoggedOutcomeTest` puts a leadership transfer, a split, a move, a drain and full disks between the two entries.
+A transfer stops proposals, so the old leader answers `OUTCOME_UNKNOWN`, and the client's retry gets the result from the new one. These defects had failing tests:
+
+| Defect | Fix |
+|---|---|
+| Writes that awaited their outcomes counted as waiters of the replica. With 4,096 of them, the arc refused other clients with `OVERLOADED`. | They have a list of their own. |
+| A leader whose topology lacked the finalization kept outcomes but never logged them. Its conditional writes timed out, and the unlogged outcomes grew. | An arc that keeps outcomes logs them, whatever the topology says. |
+| The saved files had only the last put of a coordinate. A refused batch so removed the only copy of an acknowledged, undecidable one. | The file `superseded` |
+| The topology learned of a stripe split whose outcome no log kept. The replay chose other boundaries, and left positions without an arc. | The salvage takes the start of the stripes from the topology. |
+| Writes between the two steps of a finalization stayed undecidable until the next checkpoint, up to 10 minutes later. | Each node flushes its store at the second step too. |
+
+A single owner could also accept a loss before the finalization, and store a result code that 0.2.0 cannot decode. It now needs the finalization, as several owners did.
+
+Not built:
+
+- Hiding a split until its outcome is logged. Statuses, refusals and the child arcs all reveal it, and splits from before the finalization would stay undecided.
+- A flush when each arc starts to log. It would close the last milliseconds, but costs one flush for each replica.
+- One count of undecidable writes for the cluster. Owners that get the snapshot before the replay ends count too, so the command lists nodes.

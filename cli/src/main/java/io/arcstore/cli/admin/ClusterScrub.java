@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,7 +48,10 @@ final class ClusterScrub {
     private final AtomicInteger damagedFileCount = new AtomicInteger();
     private final AtomicInteger mismatchCount = new AtomicInteger();
 
-    /** {@code problems} names each node and each arc that could not be verified, with the cause. */
+    /**
+     * {@code problems} names each node and each arc that could not be verified, with the cause. {@code undecidableCountsByNodeId}
+     * counts from the start of each node, so that it includes the writes of an interrupted scrub.
+     */
     record Report(
             int comparedArcCount,
             int damagedFileCount,
@@ -55,6 +59,7 @@ final class ClusterScrub {
             long repairedDocumentCount,
             Set<Long> emptiedArcIds,
             Set<Long> unrepairableArcIds,
+            Map<String, Long> undecidableCountsByNodeId,
             List<String> problems) {
         boolean isIntact() {
             return unrepairableArcIds.isEmpty() && problems.isEmpty();
@@ -97,6 +102,7 @@ final class ClusterScrub {
                         repairedCount,
                         emptiedArcIds,
                         unrepairableArcIds,
+                        acceptsLoss ? countUndecidableWrites(status) : Map.of(),
                         Stream.concat(problemsByNodeId.values().stream(), problems.stream())
                                 .toList());
             }
@@ -253,6 +259,15 @@ final class ClusterScrub {
                         sumCounter(List.of(node), "repaired_documents")
                                 - sumCounter(selectNode(initial, node.member().id()), "repaired_documents")))
                 .sum();
+    }
+
+    private static Map<String, Long> countUndecidableWrites(ClusterStatus status) {
+        Map<String, Long> countsByNodeId = new TreeMap<>();
+        status.nodes()
+                .forEach(node ->
+                        countsByNodeId.put(node.member().id(), sumCounter(List.of(node), "undecidable_writes")));
+        countsByNodeId.values().removeIf(count -> count == 0);
+        return countsByNodeId;
     }
 
     private static long sumCounter(List<NodeReport> nodes, String name) {

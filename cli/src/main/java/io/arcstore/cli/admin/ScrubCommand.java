@@ -4,6 +4,7 @@ import io.arcstore.client.ArcstoreClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -34,6 +35,11 @@ public final class ScrubCommand extends AdminCommand {
                         .addLong("repaired_document_count", report.repairedDocumentCount())
                         .addStrings("emptied_arcs", formatIds(report.emptiedArcIds()))
                         .addStrings("unrepairable_arcs", formatIds(report.unrepairableArcIds()))
+                        .addObjects(
+                                "undecidable_writes",
+                                List.copyOf(report.undecidableCountsByNodeId().entrySet()),
+                                entry ->
+                                        json.addString("node", entry.getKey()).addLong("write_count", entry.getValue()))
                         .addStrings("problems", report.problems()),
                 () -> formatReport(report) + saved.formatLines());
         return report.isIntact() ? 0 : 1;
@@ -50,6 +56,16 @@ public final class ScrubCommand extends AdminCommand {
         if (!report.emptiedArcIds().isEmpty()) {
             lines.add("The lost key ranges of arcs " + report.emptiedArcIds()
                     + " are now empty. Only saved files or a backup can bring their documents back.");
+        }
+        if (!report.undecidableCountsByNodeId().isEmpty()) {
+            lines.add(
+                    "Writes that could not be decided since the node started: "
+                            + report.undecidableCountsByNodeId().entrySet().stream()
+                                    .map(entry -> entry.getValue() + " on " + entry.getKey())
+                                    .collect(Collectors.joining(", "))
+                            + ". They read a lost document and no log has their outcome, so they had no effect, even if they were acknowledged."
+                            + " They are among the records of the saved files 'writes-*', 'edits-*' and 'superseded-*', newest first."
+                            + " To apply one, run 'arcstore import' on its puts, and repeat its patches and deletes; see docs/damage.md.");
         }
         if (!report.unrepairableArcIds().isEmpty()) {
             lines.add(

@@ -113,13 +113,10 @@ class LastCopyIT {
                 assertThatThrownBy(() -> client.batch(createBatch(check.ifAbsent(), "\"refused\"")))
                         .hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
             }
-            for (String nodeId : NODE_IDS) {
-                cluster.signalNode(nodeId, "KILL");
-                damageOrder(cluster, nodeId);
-            }
-            startNodes(cluster);
+            crashAndDamageNodes(cluster);
 
-            cluster.run("cluster", "scrub", "--accept-loss").requireSuccess();
+            assertThat(cluster.run("cluster", "scrub", "--accept-loss").requireSuccess())
+                    .doesNotContain("could not be decided");
 
             try (ArcstoreClient client = cluster.connect()) {
                 assertThat(client.get(DAMAGED_ORDER)).isEmpty();
@@ -130,6 +127,26 @@ class LastCopyIT {
                 }
             }
             assertThat(cluster.run("cluster", "scrub").requireSuccess()).contains("Checksum mismatches: 0.");
+        }
+    }
+
+    @Test
+    void acceptedLossReportsTheWritesThatItCannotDecide() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3)) {
+            storeOrders(cluster);
+            cluster.run("cluster", "stop").requireSuccess();
+            cluster.run("cluster", "start").requireSuccess();
+            // The leader resolves a smaller patch, whose replay then reads no document.
+            String patch = "{\"note\":\"" + "x".repeat(1 << 16) + "\"}";
+            cluster.run("patch", DAMAGED_ORDER, patch).requireSuccess();
+            crashAndDamageNodes(cluster);
+
+            assertThat(cluster.run("cluster", "scrub", "--accept-loss").requireSuccess())
+                    .containsPattern("could not be decided since the node started: 1 on n[123]")
+                    .containsPattern("1 on n[123] in .*edits-arc");
+            assertThat(cluster.run("cluster", "scrub", "--accept-loss", "--json")
+                            .requireSuccess())
+                    .containsPattern("\"write_count\": ?1");
         }
     }
 
@@ -157,6 +174,14 @@ class LastCopyIT {
 
             importSavedFiles(cluster, "n1", output);
         }
+    }
+
+    private void crashAndDamageNodes(TestCluster cluster) throws IOException {
+        for (String nodeId : NODE_IDS) {
+            cluster.signalNode(nodeId, "KILL");
+            damageOrder(cluster, nodeId);
+        }
+        startNodes(cluster);
     }
 
     private static List<Operation> createBatch(Operation check, String json) {

@@ -95,6 +95,7 @@ public final class TopologyCache {
         if (topology == null ? delta.baseEpoch() != 0 : !topology.canApply(delta)) {
             return;
         }
+        ClusterVersion previousVersion = topology == null ? null : getVersion();
         topology = topology == null ? Topology.create(delta) : topology.apply(delta);
         ClusterVersion version = getVersion();
         version.checkRelease(Release.CURRENT);
@@ -110,7 +111,9 @@ public final class TopologyCache {
             // After a power cut, the controller recovers by the owners in this topology, and nobody can correct them.
             store.flush(() -> {});
         }
-        if (version.required() > durableRequiredVersion) {
+        // Entries from before a finalization have no logged outcomes, so their effects must not depend on a replay.
+        boolean isFinalization = previousVersion != null && version.enabled() > previousVersion.enabled();
+        if (isFinalization || version.required() > durableRequiredVersion) {
             store.flush(() -> durableRequiredVersion = Math.max(durableRequiredVersion, version.required()));
         }
         if (delta.cluster() != null) {

@@ -13,7 +13,8 @@ import java.util.List;
 
 /**
  * Saves logged mutations of one arc, newest first. The file "writes" gets the last put of each coordinate that no later mutation
- * deletes. The file "edits" gets the patches and deletes, which {@code import} cannot express.
+ * deletes. The file "edits" gets the patches and deletes, which {@code import} cannot express. The file "superseded" gets all other
+ * mutations, since the write that supersedes one may have been refused.
  */
 final class MutationSaver {
     private final SavedFiles files;
@@ -31,25 +32,34 @@ final class MutationSaver {
     void saveEarlierMutations(List<Mutation> mutations) throws IOException {
         List<SavedFiles.Line> puts = new ArrayList<>();
         List<SavedFiles.Line> edits = new ArrayList<>();
+        List<SavedFiles.Line> superseded = new ArrayList<>();
         for (Mutation mutation : mutations.reversed()) {
-            Position position = mutation.position();
-            Interval later = overwritten.findContaining(position);
-            if (later != null && later.encloses(mutation.getInterval())) {
+            if (mutation.kind() == Mutation.Kind.CHECK) {
                 continue;
             }
-            switch (mutation.kind()) {
-                case PUT -> puts.add(new SavedFiles.Line(position, "document", mutation.json()));
-                case PATCH -> edits.add(new SavedFiles.Line(position, "patch", mutation.json()));
-                case DELETE -> edits.add(new SavedFiles.Line(position, "delete", "\"document\"".getBytes(UTF_8)));
-                case DELETE_SUBTREE ->
-                    edits.add(new SavedFiles.Line(position, "delete", "\"subtree\"".getBytes(UTF_8)));
-                case CHECK -> {}
+            Interval later = overwritten.findContaining(mutation.position());
+            if (later != null && later.encloses(mutation.getInterval())) {
+                superseded.add(createLine(mutation));
+            } else {
+                (mutation.kind() == Mutation.Kind.PUT ? puts : edits).add(createLine(mutation));
             }
-            if (mutation.kind() != Mutation.Kind.PATCH && mutation.kind() != Mutation.Kind.CHECK) {
+            if (mutation.kind() != Mutation.Kind.PATCH) {
                 overwritten.add(mutation.getInterval());
             }
         }
         files.appendLines("writes" + nameSuffix, isPending, puts);
         files.appendLines("edits" + nameSuffix, isPending, edits);
+        files.appendLines("superseded" + nameSuffix, isPending, superseded);
+    }
+
+    private static SavedFiles.Line createLine(Mutation mutation) {
+        Position position = mutation.position();
+        return switch (mutation.kind()) {
+            case PUT -> new SavedFiles.Line(position, "document", mutation.json());
+            case PATCH -> new SavedFiles.Line(position, "patch", mutation.json());
+            case DELETE -> new SavedFiles.Line(position, "delete", "\"document\"".getBytes(UTF_8));
+            case DELETE_SUBTREE -> new SavedFiles.Line(position, "delete", "\"subtree\"".getBytes(UTF_8));
+            case CHECK -> throw new IllegalArgumentException("the check of " + position + " has no saved form");
+        };
     }
 }

@@ -1,5 +1,6 @@
 package io.arcstore.node.repair;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
@@ -125,9 +126,14 @@ final class OwnerCalls {
                 callback);
     }
 
-    /** Returns false if {@code request} must wait for the finalization of an upgrade. */
+    /**
+     * Returns false if the salvage that sends {@code request} must wait for the finalization of an upgrade. The previous release
+     * cannot read what the replay of a data arc stores. The arc of the controller has no replay, and the finalization needs it.
+     */
     boolean isSupported(ArcReplica replica, Request request) {
-        return topology.isEnabled(request) || listPeerIds(replica).isEmpty();
+        return topology.isEnabled(request)
+                || (replica.getArcId() == Arc.CONTROLLER_ID
+                        && listPeerIds(replica).isEmpty());
     }
 
     private void callNodes(

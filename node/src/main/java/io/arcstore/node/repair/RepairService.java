@@ -78,8 +78,8 @@ public final class RepairService {
             case RepairRequest.FreezeReplica freeze -> freezeReplica(freeze.arcId(), responder);
             case RepairRequest.SaveIntervals save -> saver.saveIntervals(save, responder);
             case RepairRequest.PrepareReplay prepare -> {
-                UnappliedLogReader reader =
-                        new UnappliedLogReader(replicas, IntervalSet.copyOf(prepare.lostIntervals()));
+                UnappliedLogReader reader = new UnappliedLogReader(
+                        replicas, context.topology().get(), IntervalSet.copyOf(prepare.lostIntervals()));
                 reader.readReplica(prepare.arcId());
                 saver.saveMutations(prepare, reader, responder);
             }

@@ -1,6 +1,10 @@
 package io.arcstore.node.repair;
 
 import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Position;
+import io.arcstore.model.Split;
+import io.arcstore.model.Topology;
 import io.arcstore.node.lifecycle.DurableReplica;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
@@ -14,16 +18,19 @@ import io.arcstore.protocol.Mutation;
 import io.arcstore.raft.RaftLog;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what a salvage needs from the unapplied entries of one replica, and from those of the arcs that they split from it. */
 final class UnappliedLogReader {
     private final ReplicaRegistry replicas;
+    private final Topology topology;
     private final IntervalSet lostIntervals;
     private final List<LoggedOutcomes> logs = new ArrayList<>();
     private final List<Mutation> affectedMutations = new ArrayList<>();
 
-    UnappliedLogReader(ReplicaRegistry replicas, IntervalSet lostIntervals) {
+    UnappliedLogReader(ReplicaRegistry replicas, Topology topology, IntervalSet lostIntervals) {
         this.replicas = replicas;
+        this.topology = topology;
         this.lostIntervals = lostIntervals;
     }
 
@@ -58,6 +65,13 @@ final class UnappliedLogReader {
                 UnappliedWrites.listWrites(command).forEach(this::addIfAffected);
                 if (command instanceof Command.RecordOutcomes record) {
                     outcomes.addAll(record.outcomes());
+                } else if (command instanceof Command.SplitArc splitArc
+                        && splitArc.split() instanceof Split.StripeSplit split
+                        && index <= log.getCommitIndex()) {
+                    Position stripeStart = findStripeStart(arcId, split);
+                    if (stripeStart != null) {
+                        outcomes.add(new EntryOutcome(index, null, stripeStart));
+                    }
                 }
             }
         }
@@ -68,6 +82,24 @@ final class UnappliedLogReader {
                 readLog(child.getId().arcId(), child.getLog(), origin.position().index());
             }
         }
+    }
+
+    /**
+     * Returns a last position that yields the boundaries which the topology has for {@code split}, or null if it has none yet. The
+     * topology can learn of a split whose outcome is in no log. An arc keeps its start in later splits.
+     */
+    private @Nullable Position findStripeStart(long arcId, Split.StripeSplit split) {
+        Placement parent = topology.findPlacement(arcId);
+        if (parent == null || parent.arc().splitEpoch() < split.epoch()) {
+            return null;
+        }
+        for (int offset = 0; offset < split.getReservedIdCount(); offset++) {
+            Placement child = topology.findPlacement(split.firstArcId() + offset);
+            if (child != null && child.arc().extent().stripe() != null) {
+                return child.arc().extent().interval().start();
+            }
+        }
+        return Position.MAX;
     }
 
     private void addIfAffected(List<Mutation> write) {

@@ -61,6 +61,9 @@ public final class ArcReplica {
     private final RaftNode raft;
     private final Proposals proposals = new Proposals();
     private final Waiters waiters = new Waiters();
+    /** Their writes are already admitted, so they do not count toward {@link #MAX_WAITERS}. */
+    private final Waiters outcomeWaiters = new Waiters();
+
     private final OutcomeProposer outcomeProposer;
     private @Nullable ArcStateMachine machine;
     private @Nullable Applier applier;
@@ -214,7 +217,8 @@ public final class ArcReplica {
         if (outcomes.isLoggedThrough(index)) {
             callback.accept(outcome);
         } else {
-            await(
+            replicas.startTicking(this);
+            outcomeWaiters.add(
                     () -> outcomes.isLoggedThrough(index) || !raft.isLeader(),
                     context.getNanos() + OUTCOME_TIMEOUT_NANOS,
                     () -> callback.accept(outcomes.isLoggedThrough(index) ? outcome : UNLOGGED_OUTCOME));
@@ -389,13 +393,14 @@ public final class ArcReplica {
             raft.compactLog(machine.getAppliedIndex(), false);
         }
         waiters.runDue(context.getNanos(), false);
+        outcomeWaiters.runDue(context.getNanos(), false);
     }
 
     /** Runs the timeouts, and returns whether there are more to come. */
     boolean tick() {
         boolean isActive = raft.tick();
         process();
-        return isActive || waiters.getCount() > 0;
+        return isActive || waiters.getCount() > 0 || outcomeWaiters.getCount() > 0;
     }
 
     /** Returns the command of {@code entry}, which has {@code index}, or null if it has none. */
@@ -427,6 +432,7 @@ public final class ArcReplica {
         isClosed = true;
         discardState();
         waiters.runDue(context.getNanos(), true);
+        outcomeWaiters.runDue(context.getNanos(), true);
     }
 
     /** Starts the child arcs, if {@code command}, the last one of {@code applied}, has created any. */

@@ -33,11 +33,12 @@ final class OutcomeProposer {
             return;
         }
         Command command = new Command.RecordOutcomes(outcomes);
-        if (context.topology().isEnabled(command)) {
+        // The topology of this node can be older than the one by which an earlier leader started the logging.
+        if (tracker.isLogging() || context.topology().isEnabled(command)) {
             context.counters().add(Counter.LOGGED_OUTCOMES, outcomes.size());
             proposedTerm = raft.getTerm();
             lastProposedIndex = outcomes.isEmpty() ? 0 : outcomes.getLast().index();
-            replica.propose(ArcReplica.NO_ROOT_KEY, command, _ -> {});
+            replica.proposeEncoded(ArcReplica.NO_ROOT_KEY, Command.CODEC.encode(command), command, _ -> {});
         }
     }
 }

@@ -42,6 +42,9 @@ final class SplitExtents {
 
     private static List<Extent> divideIntoStripes(
             Extent extent, Split.StripeSplit split, @Nullable Position lastPosition) {
+        if (Position.MAX.equals(lastPosition)) {
+            return List.of(extent);
+        }
         Interval whole = extent.interval();
         Interval collection = getStripedCollection(extent, split);
         int collectionLength = split.collection().bytes().length;

@@ -128,10 +128,16 @@ public final class Operator {
 
     /** Requests the part of {@code collection} above its highest child to be divided into stripes. */
     public Reply<Long> requestStripeSplit(String collection, int stripeCount) {
+        return requestStripeSplit(
+                collection, stripeCount, collection + "/" + Character.toString(Character.MAX_CODE_POINT));
+    }
+
+    /** Requests that of the arc that holds {@code coordinate}. */
+    public Reply<Long> requestStripeSplit(String collection, int stripeCount, String coordinate) {
         Position position = cluster.getInspector().getPosition(collection);
         return requestSplit(
                 "split " + collection + " into " + stripeCount + " stripes",
-                cluster.getInspector().getPosition(collection + "/" + Character.toString(Character.MAX_CODE_POINT)),
+                cluster.getInspector().getPosition(coordinate),
                 (epoch, firstArcId) -> new Split.StripeSplit(epoch, firstArcId, position, stripeCount));
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Saved files in memory. Every append is durable. */
 public final class SimulatedSavedFiles implements SavedFiles {
@@ -50,6 +51,13 @@ public final class SimulatedSavedFiles implements SavedFiles {
 
     /** Returns the lines of all permanent files. */
     public List<Line> listLines() {
-        return permanentFiles.values().stream().flatMap(List::stream).toList();
+        return listLines(_ -> true);
+    }
+
+    public List<Line> listLines(Predicate<String> nameFilter) {
+        return permanentFiles.entrySet().stream()
+                .filter(file -> nameFilter.test(file.getKey()))
+                .flatMap(file -> file.getValue().stream())
+                .toList();
     }
 }

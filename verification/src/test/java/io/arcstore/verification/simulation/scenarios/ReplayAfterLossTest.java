@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.protocol.wire.Codec;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
-import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -25,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * All owners crash before a checkpoint and lose one document, which entries of their logs read. After the loss is accepted, those
  * entries must have their original outcomes. The check of the history compares the versions.
  */
-class ReplayAfterLossTest extends Scenario {
+class ReplayAfterLossTest extends OutcomeScenario {
     private static final String LOST_ORDER = ORDERS + "/5";
     private static final String INTACT_ORDER = ORDERS + "/2";
 
@@ -238,7 +241,7 @@ class ReplayAfterLossTest extends Scenario {
         }
         client.setTimeout(20 * SECOND);
         getDisk("n1").setLogHung(true);
-        MessageHold outcomes = holdMessages(ReplayAfterLossTest::hasOutcomes);
+        MessageHold outcomes = holdMessages(OutcomeScenario::hasOutcomes);
         Reply<Long> batch = write(checkOfLostOrder, Mutation.put(BILLING, NEW_VALUE), Mutation.put(PROFILE, NEW_VALUE));
         awaitHeldMessage(outcomes);
         cluster.runFor(SECOND / 10);
@@ -264,22 +267,87 @@ class ReplayAfterLossTest extends Scenario {
         assertThat(getCounter("n1", "logged_outcomes")).isZero();
     }
 
-    private static boolean hasOutcomes(Envelope envelope) {
-        return hasEntry(
-                envelope,
-                entry -> entry.command().length > 0
-                        && Command.CODEC.decode(entry.command()) instanceof Command.RecordOutcomes);
+    /** The refused batch is the later one, and so must not hide the acknowledged one in the saved files. */
+    @Test
+    void batchesFromBeforeTheFinalizationAreCountedAndSaved() {
+        disableOutcomeLogging();
+        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
+        Reply<Long> refused = write(Mutation.check(LOST_ORDER).withIfAbsent(), Mutation.put(PROFILE, createValue(1)));
+        assertThat(awaitErrorCode(refused)).isEqualTo(ErrorCode.CONDITION_FAILED);
+
+        crashAndDamageOwners();
+        finalizeUpgradeOnOwners();
+        acceptLoss("n1");
+
+        client.delete(PROFILE).awaitValue();
+        assertThat(getCounter("n1", "undecidable_writes")).isEqualTo(2);
+        assertThat(listSavedValues("n1", _ -> true)).contains(NEW_VALUE);
     }
 
-    private Reply<Long> write(Mutation... mutations) {
-        return client.write(List.of(mutations));
-    }
-
-    private void flushStores() {
-        cluster.runFor(2 * SECOND);
-        checker.awaitIdle();
-        OWNERS.forEach(nodeId -> getDisk(nodeId).getStore().flush(() -> {}));
+    @Test
+    void finalizationMakesEarlierBatchesDurable() {
+        disableOutcomeLogging();
+        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
         cluster.runFor(SECOND);
+        finalizeUpgradeOnOwners();
+
+        crashAndDamageOwners();
+        OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
+        OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true)));
+
+        assertNewValues(PROFILE);
+    }
+
+    /** An arc that ends inside the subtree of its last order has no room for stripes, so its split creates no arc. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stripeSplitWithoutALoggedOutcomeTakesItsBoundariesFromTheTopology(boolean endsInsideLastOrder) {
+        if (endsInsideLastOrder) {
+            splitBefore(LOST_ORDER + "/items");
+        }
+        flushStores();
+        DiskImage diskWithoutOutcome = cluster.getNode("n1").copyDisk();
+        MessageHold outcomes = holdMessages(OutcomeScenario::hasOutcomes);
+        long epoch = operator.requestStripeSplit(ORDERS, 2, LOST_ORDER).awaitValue();
+        cluster.waitUntil(
+                "the topology has the split",
+                () -> cluster.getTopology().getPlacement(ARC_ID).arc().splitEpoch() >= epoch);
+        cluster.getNode("n1").cutPower();
+        cluster.getNode("n1").restoreDisk(diskWithoutOutcome);
+        cluster.getNode("n1").start();
+        crashAndDamageOwners();
+        outcomes.release();
+
+        acceptLoss("n2");
+
+        cluster.awaitHealthy();
+        assertThat(inspector
+                        .findReplica(inspector.findLeader(ARC_ID), ARC_ID)
+                        .findMachine()
+                        .getArc()
+                        .extent())
+                .isEqualTo(cluster.getTopology().getPlacement(ARC_ID).arc().extent());
+    }
+
+    /** Gives the arc the state that it has in an upgrade that is not finalized. */
+    private void disableOutcomeLogging() {
+        flushStores();
+        ArcState state = inspector.findReplica("n1", ARC_ID).findMachine().getState();
+        ArcState withoutOutcomes = new ArcState(
+                state.arc(),
+                state.membership(),
+                state.appliedIndex(),
+                state.appliedTerm(),
+                state.lastVersion(),
+                state.evictedIndex(),
+                state.evictedKeyIndex(),
+                state.lastSplitChildren(),
+                state.transactions(),
+                /* outcomes= */ null);
+        putMetadataOnOwners(
+                MetadataKind.ARC_STATE.createKey(ARC_ID, 0),
+                Codec.of(ArcState.class).encode(withoutOutcomes));
+        restartOwnersBeforeFinalization();
     }
 
     private void crashOwnersAndAcceptLoss() {

@@ -249,9 +249,13 @@ abstract class Scenario {
         cluster.runFor(2 * SECOND);
     }
 
-    /** Returns the documents that overrides have saved on {@code nodeId}. */
+    /** Returns the documents that overrides have saved on {@code nodeId}, without the superseded ones. */
     final List<String> listSavedValues(String nodeId) {
-        return cluster.getNode(nodeId).getSavedFiles().listLines().stream()
+        return listSavedValues(nodeId, name -> !name.startsWith("superseded"));
+    }
+
+    final List<String> listSavedValues(String nodeId, Predicate<String> nameFilter) {
+        return cluster.getNode(nodeId).getSavedFiles().listLines(nameFilter).stream()
                 .filter(line -> line.field().equals("document"))
                 .map(line -> new String(line.json(), StandardCharsets.UTF_8))
                 .toList();

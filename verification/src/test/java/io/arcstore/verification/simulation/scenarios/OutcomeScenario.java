@@ -1,0 +1,82 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+
+import io.arcstore.model.ClusterState;
+import io.arcstore.model.ClusterVersion;
+import io.arcstore.model.Release;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.store.MetadataKind;
+import io.arcstore.protocol.wire.Codec;
+import io.arcstore.storage.api.StoreOperation;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
+import java.util.List;
+
+/** The base of the scenarios of logged outcomes. */
+abstract class OutcomeScenario extends Scenario {
+    OutcomeScenario() {}
+
+    OutcomeScenario(ClusterConfig config) {
+        super(config);
+    }
+
+    static boolean hasOutcomes(Envelope envelope) {
+        return hasEntry(
+                envelope,
+                entry -> entry.command().length > 0
+                        && Command.CODEC.decode(entry.command()) instanceof Command.RecordOutcomes);
+    }
+
+    final Reply<Long> write(Mutation... mutations) {
+        return client.write(List.of(mutations));
+    }
+
+    final void flushStores() {
+        cluster.runFor(2 * SECOND);
+        checker.awaitIdle();
+        OWNERS.forEach(nodeId -> getDisk(nodeId).getStore().flush(() -> {}));
+        cluster.runFor(SECOND);
+    }
+
+    /** Restarts the owners with a topology from before the last step of a finalization. */
+    final void restartOwnersBeforeFinalization() {
+        Topology topology = cluster.getTopology();
+        ClusterState finalized = topology.getCluster();
+        ClusterState unfinalized = new ClusterState(
+                finalized.updatedEpoch(),
+                finalized.settings(),
+                finalized.members(),
+                finalized.removedNodeIds(),
+                finalized.drainedNodeIds(),
+                finalized.isRebalancing(),
+                finalized.tokens(),
+                new ClusterVersion(ClusterVersion.INITIAL.enabled(), Release.CURRENT.formatVersion()),
+                finalized.recoveries(),
+                finalized.removedAddresses());
+        putMetadataOnOwners(
+                MetadataKind.TOPOLOGY.createKey(0, 0),
+                Codec.of(TopologyDelta.class)
+                        .encode(new TopologyDelta(
+                                topology.getClusterId(), 0, topology.getEpoch(), unfinalized, List.of())));
+        flushStores();
+        restartNodes(OWNERS);
+        cluster.awaitHealthy();
+    }
+
+    /** Any change of the cluster state brings the owners the version that the controller has. */
+    final void finalizeUpgradeOnOwners() {
+        operator.awaitDrain(List.of("n4"));
+        operator.awaitResume();
+        cluster.runFor(SECOND);
+    }
+
+    final void putMetadataOnOwners(byte[] key, byte[] value) {
+        OWNERS.forEach(nodeId ->
+                getDisk(nodeId).getStore().write(List.of(new StoreOperation.PutMetadata(key, value)), () -> {}));
+    }
+}
