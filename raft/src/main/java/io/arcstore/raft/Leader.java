@@ -7,10 +7,16 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: replication and the commit index. It exists only while the replica leads. */
 final class Leader {
+    /** A voter whose disk hangs is still reachable, so only a stalled commit shows that the quorum needs a paced follower. */
+    private static final long COMMIT_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long NO_INDEX = -1;
+
     private final RaftNode replica;
     private final RaftLog log;
     private final long firstIndexOfTerm;
@@ -18,6 +24,11 @@ final class Leader {
     private final Reconfiguration reconfiguration;
     private final LeadershipTransfer transfer;
     private boolean isCommitPaused;
+
+    /** The first uncommitted index at the last tick, or {@link #NO_INDEX} if no entry awaited a quorum. */
+    private long awaitedIndex = NO_INDEX;
+
+    private long awaitedSinceNanos;
 
     /** The last entry of the log is the first of this term. */
     Leader(RaftNode replica) {
@@ -144,8 +155,9 @@ final class Leader {
         long retainIndex = getRetainIndex();
         for (Progress progress : followers.values()) {
             if (!progress.isStreaming()) {
-                progress.updatePacing(
-                        !isTransferring() && replica.getMembership().hasQuorum(this::canVoteWithoutDelay));
+                progress.updatePacing(!isTransferring()
+                        && !isCommitStalled()
+                        && replica.getMembership().hasQuorum(this::canVoteWithoutDelay));
             }
             progress.sendNewEntries(retainIndex);
             progress.announceCommit(retainIndex);
@@ -155,6 +167,7 @@ final class Leader {
 
     boolean tick() {
         boolean isActive = reconfiguration.tick();
+        updateAwaitedIndex();
         updateFollowers();
         long retainIndex = getRetainIndex();
         for (Progress progress : followers.values()) {
@@ -162,6 +175,18 @@ final class Leader {
         }
         isActive |= transfer.tick();
         return isActive || log.getCommitIndex() < log.getLastIndex();
+    }
+
+    private void updateAwaitedIndex() {
+        long index = isCommitPaused || log.getCommitIndex() == log.getLastIndex() ? NO_INDEX : log.getCommitIndex() + 1;
+        if (index != awaitedIndex) {
+            awaitedIndex = index;
+            awaitedSinceNanos = replica.host.getNanos();
+        }
+    }
+
+    private boolean isCommitStalled() {
+        return awaitedIndex > log.getCommitIndex() && replica.host.getNanos() - awaitedSinceNanos >= COMMIT_STALL_NANOS;
     }
 
     private boolean canVoteWithoutDelay(Voter voter) {

@@ -2,8 +2,11 @@ package io.arcstore.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatchUpTest {
     private static final int MISSED_ENTRY_COUNT = 100;
@@ -48,6 +51,19 @@ class CatchUpTest {
 
         assertThat(leader.getCommittedCommands().size()).isEqualTo(MISSED_ENTRY_COUNT + 30);
         assertThat(follower.getCommittedCommands().size()).isEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void commitDoesNotWaitForThePacingWhileTheDiskOfAnotherVoterHangs(String nodeId) {
+        group.getNode(nodeId).isDiskHeld = true;
+        long index = leader.propose("y");
+        long deadlineNanos = group.nowNanos + TimeUnit.MILLISECONDS.toNanos(150);
+        while (group.nowNanos < deadlineNanos) {
+            group.runTick();
+        }
+
+        assertThat(leader.replica.getLog().getCommitIndex()).isGreaterThanOrEqualTo(index);
     }
 
     @Test
