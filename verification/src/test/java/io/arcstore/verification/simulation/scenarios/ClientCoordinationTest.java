@@ -182,7 +182,11 @@ class ClientCoordinationTest extends Scenario {
 
         Reply<Page> read = client.read(PAGE);
         cluster.runFor(20 * MILLISECOND);
-        assertThat(scans).extracting(Envelope::receiverId).isNotEmpty().isSubsetOf(OWNERS);
+        assertThat(scans)
+                .extracting(Envelope::receiverId)
+                .isNotEmpty()
+                .doesNotHaveDuplicates()
+                .isSubsetOf(OWNERS);
         replies.release();
 
         assertThat(awaitValues(read)).containsExactly(OLD_VALUE, OLD_VALUE);
