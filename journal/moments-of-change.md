@@ -52,6 +52,8 @@ Their cost on a saturated node is not measured.
 | `SCHED_FIFO` for the loop | It ended the waits for a core. Not kept, because it needs a privilege and can starve the machine. |
 | Start pacing when a probe of the follower ends | It never started: nothing is sent to an unreachable follower, so its log still matches. |
 | Count as paced while bytes are withheld | Releasing the last bytes started the pacing again, for good. `CatchUpTest` found both. |
+| Pace whenever the other voters are reachable and have been sent everything | If the disk of one of them hung, commits waited for the paced follower's whole backlog. Pacing now ends when an entry has waited 100 ms for its commit. `CatchUpTest` has the script. |
+| The longer backoff for every wake-up of a call | The first poll beside a responsive leader came after about 124 ms instead of 104, and `WriteOutcomeTest` failed. It is now at most 8 ms late. |
 
 ## Open
 

@@ -89,6 +89,7 @@ public sealed interface Request
      *     {@code isRetry}, in which case the outcome is unknown.
      * @param isRetry whether an earlier attempt may have been applied: it had no answer, or OUTCOME_UNKNOWN. From then
      *     on the sender reports only a result, a final refusal or OUTCOME_UNKNOWN.
+     * @param timing null if the call has just started. It is never logged.
      */
     @Tag(25408)
     record Write(
@@ -99,10 +100,31 @@ public sealed interface Request
             boolean isRetry,
             boolean isCrossArc,
             Position root,
-            List<Mutation> mutations)
+            List<Mutation> mutations,
+
+            @OptionalField(1) @Since(CallTiming.FORMAT_VERSION) @Nullable
+            CallTiming timing)
             implements Request {
         /** Is below the evicted index of every arc, so the attempt is never applied, and its refusal supplies a log index. */
         public static final long NO_LOW_WATERMARK = -1;
+
+        public Write(
+                long arcId,
+                long arcEpoch,
+                RequestId id,
+                long lowWatermark,
+                boolean isRetry,
+                boolean isCrossArc,
+                Position root,
+                List<Mutation> mutations) {
+            this(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations, null);
+        }
+
+        public Write withoutTiming() {
+            return timing == null
+                    ? this
+                    : new Write(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations);
+        }
 
         public boolean canTakeEffect() {
             return lowWatermark != NO_LOW_WATERMARK;

@@ -81,7 +81,7 @@ abstract class ArcCall extends Call {
     long advance(long nowNanos) {
         Arc arc = findArc();
         boolean isFirstAttempt = lastArc == null;
-        if (lastArc == null || arc.id() != lastArc.id() || arc.revision() != lastArc.revision()) {
+        if (!isLastArc(arc)) {
             selection.clearRefusals();
         }
         lastArc = arc;
@@ -118,7 +118,9 @@ abstract class ArcCall extends Call {
             learnRoutes(attempt, route, errorResponse);
             hasUnansweredAttempt |= errorResponse.code() == ErrorCode.OUTCOME_UNKNOWN;
             lastProblem = attempt.peer + " answered " + errorResponse.code() + ": " + errorResponse.message();
-            selection.onRefusal(this, attempt.peer, nowNanos);
+            if (errorResponse.code() != ErrorCode.STALE_EPOCH || isLastArc(arc)) {
+                selection.onRefusal(this, attempt.peer, nowNanos);
+            }
             if (target == ArcTarget.ANY_OWNER && isLeadershipDoubtful(errorResponse.code())) {
                 route.excludePeer(attempt.peer, nowNanos);
             }
@@ -161,6 +163,10 @@ abstract class ArcCall extends Call {
         String name = arc.id() == Arc.CONTROLLER_ID ? "the controller" : "arc " + arc.id();
         String message = "no result from " + name + " on " + arc.owners() + " " + cause;
         complete(arc, Response.ErrorResponse.of(code, lastProblem == null ? message : message + "; " + lastProblem));
+    }
+
+    private boolean isLastArc(Arc arc) {
+        return lastArc != null && arc.id() == lastArc.id() && arc.revision() == lastArc.revision();
     }
 
     private void learnProgress(Attempt attempt, Route route, long topologyEpoch, long appliedIndex, long nowNanos) {

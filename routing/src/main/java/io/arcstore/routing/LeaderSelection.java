@@ -58,8 +58,16 @@ final class LeaderSelection extends OwnerSelection {
 
     @Override
     long getWakeNanos(Call call, long nowNanos) {
-        long queueDelayNanos = call.pendingAttempts.isEmpty() ? 0 : getQueueDelayNanos(call.getNewestAttempt().peer);
-        return nowNanos + Math.max(getBackoffNanos(call, nowNanos), queueDelayNanos);
+        long backoffNanos = getBackoffNanos(call, nowNanos);
+        if (call.pendingAttempts.isEmpty()) {
+            return nowNanos + backoffNanos;
+        }
+        Attempt newest = call.getNewestAttempt();
+        long pollDelayNanos = newest.sentNanos + RESPONSIVE_LEADER_POLL_NANOS - nowNanos;
+        // The backoff delays the first poll beside a responsive leader by at most POLL_INTERVAL_NANOS.
+        long delayNanos =
+                pollDelayNanos > 0 ? Math.min(backoffNanos, pollDelayNanos + POLL_INTERVAL_NANOS) : backoffNanos;
+        return nowNanos + Math.max(delayNanos, getQueueDelayNanos(newest.peer));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.CallTiming;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
@@ -69,7 +70,31 @@ final class WriteCall extends ArcCall {
         }
         lowWatermarkArcId = arc.id();
         return new Request.Write(
-                arc.id(), arc.getEpoch(), id, lowWatermark, isRetry, isCrossArc, plan.root(), plan.mutations());
+                arc.id(),
+                arc.getEpoch(),
+                id,
+                lowWatermark,
+                isRetry,
+                isCrossArc,
+                plan.root(),
+                plan.mutations(),
+                createTiming());
+    }
+
+    /** Reserves the last third of the timeout for the refusals of all attempts, unless no refusal can settle the outcome. */
+    private @Nullable CallTiming createTiming() {
+        long nowNanos = dispatcher.getNanos();
+        int ageMillis = toClampedMillis(nowNanos - startNanos);
+        if (ageMillis == 0
+                || context.table().getTopology().getCluster().getVersion().enabled() < CallTiming.FORMAT_VERSION) {
+            return null;
+        }
+        long reservedNanos = hasUnansweredAttempt() ? 0 : getTimeoutNanos() / 3;
+        return new CallTiming(ageMillis, toClampedMillis(deadlineNanos - reservedNanos - nowNanos));
+    }
+
+    private static int toClampedMillis(long nanos) {
+        return (int) Math.max(0, Math.min(TimeUnit.NANOSECONDS.toMillis(nanos), Integer.MAX_VALUE));
     }
 
     @Override

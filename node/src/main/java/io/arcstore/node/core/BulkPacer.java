@@ -2,52 +2,82 @@ package io.arcstore.node.core;
 
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.Scheduler;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Starts large requests in arrival order and, while the node serves pages, at a fixed rate of bytes. Each byte costs time on the
+ * Starts large requests in the order in which their calls started and, while the node serves pages, at a fixed rate of bytes. Each byte costs time on the
  * event loop and in the garbage collector, which pages share, however many cores there are. The budgets of requests and of
  * results bound the queue. See journal/heavy-users.md.
  */
 public final class BulkPacer {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Scheduler scheduler;
     private final PageActivity pages;
     private final long bytesPerSecond;
     private final DeferredTask pollTask;
-    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private final DeferredTask sweepTask;
+    private final NavigableSet<Waiter> waiters = new TreeSet<>(Waiter::compareStartOrder);
+    private long nextSequenceNumber;
     private long nextStartNanos;
 
     private record Waiter(
-            long byteCount, BooleanSupplier isExempt, BooleanSupplier isExpired, Runnable task, Runnable onExpired) {}
+            long byteCount,
+            long callStartNanos,
+            long sequenceNumber,
+            BooleanSupplier isExempt,
+            BooleanSupplier isExpired,
+            Runnable task,
+            Runnable onExpired) {
+        int compareStartOrder(Waiter other) {
+            return callStartNanos != other.callStartNanos
+                    ? Long.signum(callStartNanos - other.callStartNanos)
+                    : Long.compare(sequenceNumber, other.sequenceNumber);
+        }
+    }
 
     public BulkPacer(Scheduler scheduler, PageActivity pages, long bytesPerSecond) {
         this.scheduler = scheduler;
         this.pages = pages;
         this.bytesPerSecond = bytesPerSecond;
         this.pollTask = new DeferredTask(scheduler, POLL_INTERVAL_NANOS, this::startWaiters);
+        this.sweepTask = new DeferredTask(scheduler, SWEEP_INTERVAL_NANOS, this::sweepWaiters);
         this.nextStartNanos = scheduler.getNanos();
     }
 
     /** Runs {@code task}, possibly at once, and delays the following ones for {@code byteCount} bytes. */
     public void submitTask(long byteCount, Runnable task) {
-        submitTask(byteCount, /* isExempt= */ () -> false, /* isExpired= */ () -> false, task, () -> {});
+        submitTask(
+                byteCount,
+                scheduler.getNanos(),
+                /* isExempt= */ () -> false,
+                /* isExpired= */ () -> false,
+                task,
+                () -> {});
     }
 
     /**
-     * Also checks two conditions while the task is the oldest waiter. If {@code isExempt} holds, {@code task} runs without a charge.
+     * Also checks two conditions periodically while the task waits. If {@code isExempt} holds, {@code task} runs without a charge.
      * Otherwise, if {@code isExpired} holds, {@code onExpired} runs instead.
      */
     public void submitTask(
-            long byteCount, BooleanSupplier isExempt, BooleanSupplier isExpired, Runnable task, Runnable onExpired) {
+            long byteCount,
+            long callStartNanos,
+            BooleanSupplier isExempt,
+            BooleanSupplier isExpired,
+            Runnable task,
+            Runnable onExpired) {
         if (waiters.isEmpty() && tryCharge(byteCount)) {
             task.run();
         } else {
-            waiters.add(new Waiter(byteCount, isExempt, isExpired, task, onExpired));
+            waiters.add(
+                    new Waiter(byteCount, callStartNanos, nextSequenceNumber++, isExempt, isExpired, task, onExpired));
+            sweepTask.request();
             pollTask.request();
         }
     }
@@ -59,18 +89,36 @@ public final class BulkPacer {
 
     private void startWaiters() {
         while (!waiters.isEmpty()) {
-            Waiter oldest = waiters.element();
-            if (oldest.isExempt().getAsBoolean()) {
-                waiters.remove().task().run();
-            } else if (oldest.isExpired().getAsBoolean()) {
-                waiters.remove().onExpired().run();
-            } else if (tryCharge(oldest.byteCount())) {
-                waiters.remove().task().run();
-            } else {
+            Waiter oldest = waiters.first();
+            if (tryFinishWithoutCharge(oldest)) {
+                continue;
+            }
+            if (!tryCharge(oldest.byteCount())) {
                 pollTask.request();
                 return;
             }
+            waiters.removeFirst().task().run();
         }
+    }
+
+    /** A client sends no new attempt while its obsolete one waits here, so that one must not wait for the head of the queue. */
+    private void sweepWaiters() {
+        for (Waiter waiter : List.copyOf(waiters)) {
+            tryFinishWithoutCharge(waiter);
+        }
+        if (!waiters.isEmpty()) {
+            sweepTask.request();
+        }
+    }
+
+    private boolean tryFinishWithoutCharge(Waiter waiter) {
+        boolean isExempt = waiter.isExempt().getAsBoolean();
+        if (!isExempt && !waiter.isExpired().getAsBoolean()) {
+            return false;
+        }
+        waiters.remove(waiter);
+        (isExempt ? waiter.task() : waiter.onExpired()).run();
+        return true;
     }
 
     /** Returns whether {@code byteCount} bytes may start now, and if so delays the following ones. */

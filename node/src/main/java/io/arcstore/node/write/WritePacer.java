@@ -81,35 +81,41 @@ final class WritePacer {
     }
 
     /**
-     * Runs {@code task} in its turn, or {@code onTimeout} if that comes too long after {@code arrivalNanos}. Once {@code isObsolete}
+     * Runs {@code task} in its turn, or {@code onTimeout} if that comes too late for {@code arrival}. Once {@code isObsolete}
      * holds, {@code task} only answers, and runs without a charge, which would delay the next attempt of the same write.
      */
     void submitLargeWrite(
-            long byteCount, long arrivalNanos, BooleanSupplier isObsolete, Runnable task, Runnable onTimeout) {
+            long byteCount, Arrival arrival, BooleanSupplier isObsolete, Runnable task, Runnable onTimeout) {
         long chargedBytes = byteCount > MAX_SINGLY_CHARGED_BYTES ? 2 * byteCount : byteCount;
         pacer.submitTask(
-                Math.min(chargedBytes, MAX_CHARGED_BYTES), isObsolete, () -> isExpired(arrivalNanos), task, onTimeout);
+                Math.min(chargedBytes, MAX_CHARGED_BYTES),
+                arrival.getCallStartNanos(),
+                isObsolete,
+                () -> isExpired(arrival),
+                task,
+                onTimeout);
     }
 
     /**
      * The same for a small write that reads {@code byteCount} bytes of documents. No budget of the log sees that cost, so only a
      * few are in progress, also without pages. {@code task} gets the action to run when the write has been answered.
      */
-    void submitLargeEvaluation(long byteCount, long arrivalNanos, Consumer<Runnable> task, Runnable onTimeout) {
+    void submitLargeEvaluation(
+            long byteCount, Arrival arrival, BooleanSupplier isObsolete, Consumer<Runnable> task, Runnable onTimeout) {
         evaluations.acquire(byteCount, () -> {
             Evaluation evaluation = new Evaluation(byteCount);
             Runnable onExpired = () -> {
                 onTimeout.run();
                 evaluation.release();
             };
-            if (isExpired(arrivalNanos)) {
+            if (hasMaxWaitElapsed(arrival.nanos())) {
                 onExpired.run();
                 return;
             }
             submitLargeWrite(
                     byteCount / READ_BYTES_PER_CHARGED_BYTE,
-                    arrivalNanos,
-                    /* isObsolete= */ () -> false,
+                    arrival,
+                    isObsolete,
                     () -> {
                         scheduler.schedule(EVALUATION_TIMEOUT_NANOS, evaluation::release);
                         task.accept(evaluation::release);
@@ -131,8 +137,15 @@ final class WritePacer {
         }
     }
 
-    private boolean isExpired(long arrivalNanos) {
-        return scheduler.getNanos() - arrivalNanos >= MAX_WAIT_NANOS;
+    /** A call may always wait for {@link #MAX_WAIT_NANOS} in total. Beyond that, its client limits the wait of each attempt. */
+    private boolean isExpired(Arrival arrival) {
+        return hasMaxWaitElapsed(arrival.nanos())
+                || (hasMaxWaitElapsed(arrival.getCallStartNanos())
+                        && arrival.hasExceededClientMaxWait(scheduler.getNanos()));
+    }
+
+    private boolean hasMaxWaitElapsed(long startNanos) {
+        return scheduler.getNanos() - startNanos >= MAX_WAIT_NANOS;
     }
 
     private void finishRead(List<Scan> scans, DependencyRead read, long byteCount) {

@@ -60,9 +60,6 @@ public final class WriteService {
         void requestUnsealing(long arcId, Position root, Position position);
     }
 
-    /** What holds for an attempt however often it is restarted. */
-    private record Arrival(long nanos, RequestClass requestClass) {}
-
     public WriteService(NodeContext context, ReplicaRegistry replicas, ArcScanner scanner, UnsealRequester unsealer) {
         this.pacer = new WritePacer(context.scheduler(), scanner);
         this.unsealer = unsealer;
@@ -73,13 +70,14 @@ public final class WriteService {
         this.keyAdmission = new KeyAdmission(context, replicas);
     }
 
-    public void onWrite(Request.Write write, RequestClass requestClass, Consumer<Response> responder) {
+    public void onWrite(Request.Write request, RequestClass requestClass, Consumer<Response> responder) {
+        Request.Write write = request.withoutTiming();
         context.counters().add(Counter.WRITES, write.canTakeEffect() ? 1 : 0);
-        Arrival arrival = new Arrival(context.getNanos(), requestClass);
+        Arrival arrival = new Arrival(context.getNanos(), requestClass, request.timing());
         if (WriteValidator.isLarge(write) && isNewForLeader(write)) {
             pacer.submitLargeWrite(
                     Mutation.countBytes(write.mutations()),
-                    arrival.nanos(),
+                    arrival,
                     () -> !isNewForLeader(write),
                     () -> startWrite(write, responder, arrival),
                     () -> responder.accept(errorResponses.createOverloaded(write.arcId())));
@@ -226,7 +224,8 @@ public final class WriteService {
             } else {
                 pacer.submitLargeEvaluation(
                         byteCount,
-                        arrival.nanos(),
+                        arrival,
+                        () -> !isNewForLeader(write),
                         onAnswered -> new PendingWrite(
                                         replica, write, responder.andThen(_ -> onAnswered.run()), arrival)
                                 .admit(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.protocol.ManualScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class BulkPacerTest {
@@ -54,6 +55,7 @@ class BulkPacerTest {
         submitTask("first", 10);
         pacer.submitTask(
                 1000 * BYTES_PER_MILLI,
+                scheduler.getNanos(),
                 /* isExempt= */ () -> false,
                 /* isExpired= */ () -> true,
                 () -> events.add("late"),
@@ -69,6 +71,7 @@ class BulkPacerTest {
         submitTask("first", 10);
         pacer.submitTask(
                 1000 * BYTES_PER_MILLI,
+                scheduler.getNanos(),
                 /* isExempt= */ () -> true,
                 /* isExpired= */ () -> true,
                 () -> events.add("exempt"),
@@ -76,6 +79,43 @@ class BulkPacerTest {
         submitTask("third", 1);
         servePages(10);
         assertThat(events).containsExactly("first", "exempt", "third");
+    }
+
+    @Test
+    void waiterOfAnEarlierCallStartsFirst() {
+        long callStartNanos = scheduler.getNanos();
+        servePages(100);
+        submitTask("first", 10);
+        submitTask("later call", 10);
+        pacer.submitTask(
+                BYTES_PER_MILLI,
+                callStartNanos,
+                /* isExempt= */ () -> false,
+                /* isExpired= */ () -> false,
+                () -> events.add("earlier call"),
+                () -> events.add("expired"));
+        servePages(11);
+        assertThat(events).containsExactly("first", "earlier call", "later call");
+    }
+
+    @Test
+    void waiterBehindTheHeadOfTheQueueFinishesOnceItIsExempt() {
+        servePages(100);
+        submitTask("first", 1000);
+        submitTask("second", 10);
+        AtomicBoolean isExempt = new AtomicBoolean();
+        pacer.submitTask(
+                BYTES_PER_MILLI,
+                scheduler.getNanos(),
+                isExempt::get,
+                /* isExpired= */ () -> false,
+                () -> events.add("exempt"),
+                () -> events.add("expired"));
+        servePages(100);
+        assertThat(events).containsExactly("first");
+        isExempt.set(true);
+        servePages(20);
+        assertThat(events).containsExactly("first", "exempt");
     }
 
     private void submitTask(String name, int costMillis) {

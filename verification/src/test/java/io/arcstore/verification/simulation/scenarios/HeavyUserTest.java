@@ -18,6 +18,7 @@ import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -112,6 +113,50 @@ class HeavyUserTest extends Scenario {
 
         assertThat(write.isDone()).isTrue();
         write.awaitValue();
+    }
+
+    @Test
+    void writeKeepsItsQueuePositionAcrossASplit() {
+        SimulatedClient laterWriter = createClientOf("n1", "n2", "n3");
+        laterWriter.put(BILLING, OLD_VALUE).awaitValue();
+        laterWriter.setPadding(() -> 3 << 20);
+        startLargePuts(1);
+        Reply<Long> earlierWrite = client.put(BILLING, NEW_VALUE);
+        servePages(50);
+        MessageHold refusals = holdMessagesTo(client.getId(), Response.ErrorResponse.class);
+        operator.requestRangeSplit(PROFILE);
+        servePages(200);
+        assertThat(inspector.getArc(PROFILE).id())
+                .isNotEqualTo(inspector.getArc(BILLING).id());
+        Reply<Long> laterWrite = laterWriter.put(BILLING, OLD_VALUE);
+        servePages(100);
+        refusals.release();
+        servePages(2000);
+
+        assertThat(earlierWrite.awaitValue()).isLessThan(laterWrite.awaitValue());
+    }
+
+    /** With a timeout of 5 s, duplicates follow after 1.7 and 3.3 s. The puts would take 7.5 s. */
+    @Test
+    void queuedWriteAndItsDuplicatesAreRefusedBeforeTheTimeout() {
+        List<Reply<Long>> writes = startLargePuts(10);
+        servePages(4000);
+
+        assertThat(writes).allMatch(Reply::isDone);
+        assertThat(writes).extracting(Reply::findErrorCode).containsOnly(null, ErrorCode.OVERLOADED);
+    }
+
+    /** Each put delays the next one for 750 ms. */
+    private List<Reply<Long>> startLargePuts(int putCount) {
+        roots.add(OTHER_ROOT);
+        client.put(BILLING, OLD_VALUE).awaitValue();
+        client.setPadding(() -> 3 << 20);
+        servePages(50);
+        List<Reply<Long>> writes = IntStream.range(0, putCount)
+                .mapToObj(_ -> client.put(BILLING, OLD_VALUE))
+                .toList();
+        servePages(50);
+        return writes;
     }
 
     private void assertWritesWaitOutsideTheLog(Mutation mutation) {
