@@ -135,6 +135,7 @@ Four of 100,096 seeds failed on a587be5:
 | 89514 | **`DATA_DAMAGED` although an owner was intact.** Three owners were damaged. A fourth lagged, and delayed its reply to the leader by 1 s. Meanwhile one of the three became intact, but the leader concluded a loss from that owner's old reply. | Before it concludes a loss, a replica asks the damaged owners again. |
 | 72759 | **A leader with a frozen clock was never replaced.** The clock stopped just before the node joined an arc, so it never started to monitor one follower, and replied to each of that follower's heartbeats. The replies defeated the 5 s heartbeat timeout, and the follower refused every pre-vote. The leader sent no report, and a drain never ended. We first suspected a one-way partition. | A node replies to at most 10 heartbeats of a peer between two of its own rounds, or 60 while it is idle. |
 | 21279, 25499 | **A large write timed out without any fault.** It waited for its turn beside pages, was then refused for an old epoch, and still delayed the next turn by up to 2 s. A few moves or splits used up its timeout. | A write that will be refused for its epoch, or that has a result, is neither held back nor charged. `HeavyUserTest` has the script. |
+| 5296, 7196 | **The same symptom again.** After each refusal for its epoch, the write joined the end of the queue, and each attempt could wait 3 s. | The [queue's order and limit](large-write-queue.md) follow the call, not the attempt. `HeavyUserTest` has the scripts. |
 
 ## How sensitive the seeds are
 

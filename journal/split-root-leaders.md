@@ -74,9 +74,9 @@ At 10,500 orders a second, with the limit of 35 ms, 10 s of delay on a leader ha
 Seeds 1 to 3,000 ran with the limit of 35 ms, and the next 4,500 with 20 ms. They forwarded 147,000 steps, 4,049 of them checked a leader, and none had a wrong answer. A run of the fault harness with pauses, kills and
 network faults, with the limit of 35 ms, had 238,183 linearizable operations and 2,263 forwarded steps.
 
-**Seeds 5296 and 7196 fail a check of progress**: beside requests of the maximum size, one write reaches its timeout of 5 s in a run without faults. No leader was replaced in either, and we did not find the cause.
+**Seeds 5296 and 7196 failed a check of progress**: beside requests of the maximum size, one write reached its timeout of 5 s in a run without faults. No leader was replaced in either.
 Before this change their longest writes were retried for 2.8 and 2.0 s. In 114 other seeds of that kind, which pass on both builds, 31 writes were retried for over 2 s before and 30 after, and the longest for 5.0 and 4.7 s.
-So such writes were already close to the timeout.
+So such writes were already close to the timeout. The cause was in [the queue of large writes](large-write-queue.md).
 
 ## The peer that was unreachable at a split
 
