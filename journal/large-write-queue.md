@@ -28,8 +28,10 @@ The second build did not yet have the final timing of the first poll, which is u
 | Writes over 1 s, 2 s and 4 s | 238, 57, 3 | 213, 59, 1 |
 | `OVERLOADED`, of any cause | 1,452 | 1,425 |
 
-The write of 4.33 s, in seed 23783, is small and was not queued. Its arc had no leader in the outage that follows the load. Queued writes now end at 3.33 s.
+The write of 4.33 s, in seed 23783, is small and was not queued. Its arc had no leader in the outage that follows the load. The wait in the queue now ends at 3.33 s.
 Waits of 2 s remain as frequent, because they follow from the byte rate.
+
+The final build, 4dde9c4d, passed all 128 such seeds up to 100,000. Their longest writes took 3.82, 3.78 and 3.51 s, and no other seed exceeded 3.34 s.
 
 We suspected that the longer backoff of 7960e032 made timeouts more frequent. None of the 150 seeds failed with it, but it added up to 200 ms to single retries of the longest writes.
 
