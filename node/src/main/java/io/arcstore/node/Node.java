@@ -161,10 +161,10 @@ public final class Node implements NodeEndpoint {
         resultEviction = new ResultEviction(context, replicas);
         snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency, dictionaries);
         backlogAdmission = new BacklogAdmission(context);
-        repair = new RepairService(context, replicas, snapshotReceiver, ports.savedFiles());
-        confirmer = new ReadConfirmer(context);
         ArcScanner scanner = new ArcScanner(context);
         catchUpPacer = new BulkPacer(scheduler, scanner.getPageActivity(), CATCH_UP_BYTES_PER_SECOND);
+        repair = new RepairService(context, replicas, snapshotReceiver, ports.savedFiles(), scanner.getPageActivity());
+        confirmer = new ReadConfirmer(context);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
         reads = new ReadService(context, replicas, confirmer, scanner, crossArc);
         writes = new WriteService(context, replicas, scanner, crossArc::requestUnsealing);

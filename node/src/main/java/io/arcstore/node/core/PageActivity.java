@@ -25,7 +25,7 @@ public final class PageActivity {
     }
 
     /** The first call after a pause averages over all of it. */
-    boolean isActive() {
+    public boolean isActive() {
         long elapsedNanos = scheduler.getNanos() - periodStartNanos;
         if (elapsedNanos >= PERIOD_NANOS) {
             wasActive = readCount >= MIN_READ_COUNT * (elapsedNanos / PERIOD_NANOS);

@@ -6,6 +6,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Placement;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.core.PageActivity;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.snapshot.SnapshotReceiver;
@@ -29,7 +30,11 @@ public final class RepairService {
     private final DisconnectedWrites disconnectedWrites;
 
     public RepairService(
-            NodeContext context, ReplicaRegistry replicas, SnapshotReceiver snapshotReceiver, SavedFiles savedFiles) {
+            NodeContext context,
+            ReplicaRegistry replicas,
+            SnapshotReceiver snapshotReceiver,
+            SavedFiles savedFiles,
+            PageActivity pages) {
         this.context = context;
         this.replicas = replicas;
         this.intervalSource = new IntervalSource(context, replicas, snapshotReceiver);
@@ -44,7 +49,7 @@ public final class RepairService {
                 owners,
                 snapshotReceiver,
                 new ArcSalvage(context.store(), context.counters(), context.topology(), owners));
-        this.scrubber = new Scrubber(context, replicas);
+        this.scrubber = new Scrubber(context, replicas, pages);
         this.disconnectedWrites = new DisconnectedWrites(replicas, savedFiles, context.scheduler());
     }
 

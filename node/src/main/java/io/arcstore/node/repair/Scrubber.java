@@ -3,6 +3,7 @@ package io.arcstore.node.repair;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.core.PageActivity;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.RepairResponse;
@@ -23,31 +24,25 @@ final class Scrubber {
     /** The pause after a comparison that an owner could not take part in. */
     private static final long COMPARISON_RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    /** A node is busy from this many reads in one {@link #LOAD_WINDOW_NANOS}. */
-    private static final int MIN_BUSY_READ_COUNT = 100;
-
-    private static final long LOAD_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     /** The limit of a requested scrub on a busy node. */
     private static final long BUSY_BYTES_PER_SECOND = 32 << 20;
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
+    private final PageActivity pages;
     private final SequencedSet<Long> dueArcIds = new LinkedHashSet<>();
     private long nextCheckNanos;
     private long nextVerificationNanos;
     private long nextComparisonNanos;
     private long lastCheckMillis;
     private boolean isComparing;
-    private long loadWindowStartNanos;
-    private long readCountAtWindowStart;
     private boolean isBusy;
 
-    Scrubber(NodeContext context, ReplicaRegistry replicas) {
+    Scrubber(NodeContext context, ReplicaRegistry replicas, PageActivity pages) {
         this.context = context;
         this.replicas = replicas;
+        this.pages = pages;
         this.nextComparisonNanos = context.getNanos();
-        this.loadWindowStartNanos = nextComparisonNanos;
         this.nextCheckNanos = nextComparisonNanos + CHECK_INTERVAL_NANOS;
         this.nextVerificationNanos = nextCheckNanos;
         this.lastCheckMillis = context.scheduler().getWallClockMillis();
@@ -55,13 +50,8 @@ final class Scrubber {
 
     void runMaintenance() {
         long nowNanos = context.getNanos();
-        if (nowNanos - loadWindowStartNanos >= LOAD_WINDOW_NANOS) {
-            long readCount = context.counters().getValue(Counter.READS)
-                    + context.counters().getValue(Counter.READ_CONFIRMATIONS);
-            isBusy = readCount - readCountAtWindowStart >= MIN_BUSY_READ_COUNT;
-            readCountAtWindowStart = readCount;
-            loadWindowStartNanos = nowNanos;
-        }
+        // A rare call would average over all the time since the previous one.
+        isBusy = pages.isActive();
         if (nowNanos - nextVerificationNanos >= 0) {
             nextVerificationNanos = nowNanos + VERIFICATION_INTERVAL_NANOS;
             verifyFiles(BACKGROUND_BYTES_PER_SECOND, _ -> {});
