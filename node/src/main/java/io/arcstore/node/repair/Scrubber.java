@@ -24,6 +24,11 @@ final class Scrubber {
     /** The pause after a comparison that an owner could not take part in. */
     private static final long COMPARISON_RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+    /** The lowest rate of the daily verification on a node that serves pages. */
+    private static final long MIN_BUSY_VERIFICATION_BYTES_PER_SECOND = 1 << 20;
+    /** Half of {@link #VERIFICATION_INTERVAL_NANOS}, which leaves time for a slow disk. */
+    private static final long MAX_VERIFICATION_SECONDS = TimeUnit.HOURS.toSeconds(12);
+
     /** The limit of a requested scrub on a busy node. */
     private static final long BUSY_BYTES_PER_SECOND = 32 << 20;
 
@@ -54,7 +59,7 @@ final class Scrubber {
         isBusy = pages.isActive();
         if (nowNanos - nextVerificationNanos >= 0) {
             nextVerificationNanos = nowNanos + VERIFICATION_INTERVAL_NANOS;
-            verifyFiles(BACKGROUND_BYTES_PER_SECOND, _ -> {});
+            verifyFiles(computeVerificationRate(replicas.sumStoredBytes(), isBusy), _ -> {});
         }
         if (nowNanos - nextCheckNanos >= 0) {
             nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
@@ -63,6 +68,13 @@ final class Scrubber {
         if (!isComparing && !dueArcIds.isEmpty() && nowNanos - nextComparisonNanos >= 0) {
             compareDueArc(dueArcIds.removeFirst());
         }
+    }
+
+    /** Returns the bytes per second of a daily verification of {@code storedBytes} of documents. */
+    static long computeVerificationRate(long storedBytes, boolean isBusy) {
+        return Math.max(
+                Math.ceilDiv(storedBytes, MAX_VERIFICATION_SECONDS),
+                isBusy ? MIN_BUSY_VERIFICATION_BYTES_PER_SECOND : BACKGROUND_BYTES_PER_SECOND);
     }
 
     /** Returns the rate of a step of {@code cluster scrub} that starts now. */
