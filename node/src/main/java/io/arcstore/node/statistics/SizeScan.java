@@ -53,8 +53,7 @@ final class SizeScan {
                     nextStart = position;
                     return false;
                 }
-                Usage usage = new Usage(
-                        1, (long) position.bytes().length + cursor.getDocument().json().length);
+                Usage usage = new Usage(1, cursor.getEncodedDocument().getByteCount());
                 countDocument(position, usage);
                 samplePosition(position, SizeLimit.getPaddedBytes(usage));
                 scannedBytes += SizeLimit.getPaddedBytes(usage);
