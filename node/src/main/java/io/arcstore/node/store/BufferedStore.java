@@ -114,7 +114,7 @@ public final class BufferedStore {
         }
     }
 
-    private record CacheFill(ScanOutcome outcome, List<KnownInterval> knownIntervals) {}
+    private record CacheFill(ScanOutcome outcome, PackedRoot known) {}
 
     public BufferedStore(DocumentStore store, Scheduler scheduler, NodeOptions options) {
         this.store = store;
@@ -291,18 +291,18 @@ public final class BufferedStore {
             ScanLimit limit,
             int stepCount,
             Consumer<Optional<ScanOutcome>> callback) {
-        Consumer<List<KnownInterval>> cacheFiller = cache.startFill(keyspace, rootHash);
+        Consumer<PackedRoot> cacheFiller = cache.startFill(keyspace, rootHash);
         readRoots(
                 keyspace.keyPrefix(),
                 new long[] {rootHash},
                 DamagedDataException.catchIn(view -> {
                     List<KnownInterval> knownIntervals = new ArrayList<>();
-                    return new CacheFill(
-                            ScanExecutor.runSlice(view, keyspace.keyPrefix(), scans, limit, stepCount, knownIntervals),
-                            knownIntervals);
+                    ScanOutcome outcome =
+                            ScanExecutor.runSlice(view, keyspace.keyPrefix(), scans, limit, stepCount, knownIntervals);
+                    return new CacheFill(outcome, RootEditor.packIntervals(knownIntervals));
                 }),
                 fill -> {
-                    cacheFiller.accept(fill.map(CacheFill::knownIntervals).orElse(List.of()));
+                    cacheFiller.accept(fill.map(CacheFill::known).orElse(PackedRoot.EMPTY));
                     callback.accept(fill.map(CacheFill::outcome));
                 });
     }

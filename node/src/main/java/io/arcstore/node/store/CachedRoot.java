@@ -1,7 +1,5 @@
 package io.arcstore.node.store;
 
-import io.arcstore.model.StoredDocument;
-import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.protocol.wire.ReplyBytes;
@@ -38,6 +36,7 @@ final class CachedRoot {
     private @Nullable List<StoreOperation.DocumentChange> queuedChanges;
     private int queuedBytes;
     private int unreadChangeCount;
+    /** If it is 0, nothing is cached. */
     private int maxPackedBytes;
 
     /** For each store read in progress, the changes since it was requested. */
@@ -130,25 +129,25 @@ final class CachedRoot {
     }
 
     /** Caches what the store read has seen, and repeats the later changes, which is harmless for those that it has seen. */
-    void finishFill(Fill fill, List<KnownInterval> knownIntervals) {
+    void finishFill(Fill fill, PackedRoot known) {
         pendingFills.remove(fill);
         if (pendingFills.isEmpty()) {
             pendingFills = List.of();
         }
-        long knownBytes = 0;
-        for (KnownInterval known : knownIntervals) {
-            for (StoredDocument document : known.documents()) {
-                knownBytes += document.getByteCount();
-            }
+        if (known.bytes().length > MAX_ROOT_BYTES || fill.isAbandoned()) {
+            return;
         }
-        if (knownBytes <= MAX_ROOT_BYTES && !fill.isAbandoned()) {
+        boolean wasEmpty = maxPackedBytes == 0;
+        maxPackedBytes = MAX_ROOT_BYTES;
+        if (wasEmpty && fill.laterChanges.isEmpty()) {
+            setContent(known);
+        } else {
             RootEditor editor = startEdit();
-            knownIntervals.forEach(editor::addInterval);
+            editor.addIntervals(known);
             fill.laterChanges.forEach(editor::applyChange);
-            maxPackedBytes = MAX_ROOT_BYTES;
             finishEdit(editor);
-            maxPackedBytes = Math.min(maxPackedBytes, 2 * packedBytes.length + GROWTH_ALLOWANCE_BYTES);
         }
+        maxPackedBytes = Math.min(maxPackedBytes, 2 * packedBytes.length + GROWTH_ALLOWANCE_BYTES);
     }
 
     private RootEditor startEdit() {

@@ -1,7 +1,6 @@
 package io.arcstore.node.store;
 
 import io.arcstore.model.Stripe;
-import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.storage.api.StoreOperation;
@@ -53,13 +52,13 @@ final class RootCache {
     }
 
     /** Prepares to cache a store read that will see every change so far. The returned consumer takes its outcome. */
-    Consumer<List<KnownInterval>> startFill(Keyspace keyspace, long rootHash) {
+    Consumer<PackedRoot> startFill(Keyspace keyspace, long rootHash) {
         CachedRoot root = getOrCreateRoot(getKey(keyspace, rootHash));
         CachedRoot.Fill fill = root.startFill();
-        return knownIntervals -> {
+        return known -> {
             if (root.equals(roots.get(root.key))) {
                 int previousBytes = root.getByteCount();
-                root.finishFill(fill, knownIntervals);
+                root.finishFill(fill, known);
                 addBytes(root.getByteCount() - previousBytes);
             }
         };

@@ -6,6 +6,7 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.storage.api.StoreOperation;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -29,11 +30,29 @@ final class RootEditor {
         return PackedRoot.pack(intervals, documents);
     }
 
-    void addInterval(KnownInterval known) {
-        Interval merged = known.interval();
+    /** Returns a root with exactly {@code knownIntervals}. Any thread may call it. */
+    static PackedRoot packIntervals(List<KnownInterval> knownIntervals) {
+        RootEditor editor = new RootEditor(PackedRoot.EMPTY);
+        for (KnownInterval known : knownIntervals) {
+            List<PackedRoot.Document> encoded =
+                    new ArrayList<>(known.documents().size());
+            known.documents().forEach(document -> encoded.add(PackedRoot.Document.encode(document)));
+            editor.addInterval(known.interval(), encoded);
+        }
+        return editor.pack();
+    }
+
+    /** Replaces the content of each interval of {@code added}. */
+    void addIntervals(PackedRoot added) {
+        RootEditor source = new RootEditor(added);
+        source.intervals.forEach(interval -> addInterval(interval, source.selectDocuments(interval)));
+    }
+
+    private void addInterval(Interval interval, List<PackedRoot.Document> content) {
+        Interval merged = interval;
         List<PackedRoot.Document> replaced = selectDocuments(merged);
         replaced.clear();
-        known.documents().forEach(document -> replaced.add(PackedRoot.Document.encode(document)));
+        replaced.addAll(content);
         for (Iterator<Interval> iterator = intervals.iterator(); iterator.hasNext(); ) {
             Interval other = iterator.next();
             if (!other.end().isBefore(merged.start()) && !merged.end().isBefore(other.start())) {

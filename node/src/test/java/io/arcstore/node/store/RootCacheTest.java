@@ -90,8 +90,8 @@ class RootCacheTest {
         List<StoredDocument> documents =
                 computeExpected(new Scan(known, false, Integer.MAX_VALUE, 32)).documents();
         var filler = cache.startFill(KEYSPACE, ROOT_HASH);
-        return () ->
-                filler.accept(known.isEmpty() ? List.of() : List.of(new ScanExecutor.KnownInterval(known, documents)));
+        return () -> filler.accept(RootEditor.packIntervals(
+                known.isEmpty() ? List.of() : List.of(new ScanExecutor.KnownInterval(known, documents))));
     }
 
     private ScanResult computeExpected(Scan scan) {
