@@ -63,7 +63,7 @@ public final class RocksDatabase implements AutoCloseable {
     private final List<ColumnFamilyDescriptor> families;
     private final WriteOptions writeOptions;
     private final RocksEventListener listener;
-    private final RootIteratorPool rootIterators = new RootIteratorPool();
+    private final RootIteratorPool rootIterators;
     private final DictionaryTable dictionaries = new DictionaryTable();
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
@@ -85,6 +85,7 @@ public final class RocksDatabase implements AutoCloseable {
         restorer = new TableRestorer(directory, copies);
         listener = new RocksEventListener(copies, restorer);
         options = new RocksOptions(memoryBudgetBytes, disk.getAvailableBytes());
+        rootIterators = new RootIteratorPool(options::isBlockCacheFull);
         databaseOptions = options.createDatabaseOptions(isCreationAllowed).setListeners(List.of(listener));
         families = List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.createDocumentOptions()),

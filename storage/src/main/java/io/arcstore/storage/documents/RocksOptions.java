@@ -103,6 +103,11 @@ final class RocksOptions implements AutoCloseable {
         return memoryBudgetBytes;
     }
 
+    /** Returns whether the block cache lacks room for another memtable, so that a new block soon evicts an old one. */
+    boolean isBlockCacheFull() {
+        return blockCache.getUsage() > memoryBudgetBytes - memtableBytes;
+    }
+
     int getMaxReaderCount(boolean hasLargeDocuments) {
         long bytesPerReader = hasLargeDocuments ? BUDGET_BYTES_PER_THREAD : BUDGET_BYTES_PER_SMALL_READER;
         return (int) Math.min(MAX_READER_COUNT, MIN_READER_COUNT + memoryBudgetBytes / bytesPerReader);
