@@ -15,7 +15,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -63,15 +62,11 @@ final class RocksOptions implements AutoCloseable {
     private static final int LEVEL_ZERO_FILE_COUNT = 2;
 
     /** What level 0, and the level below it, may each reach before that counts as a backlog. */
-    static final int MEMTABLES_PER_TOP_LEVEL = 4;
+    private static final int MEMTABLES_PER_TOP_LEVEL = 4;
     /** Every read examines the range tombstones of the memtable. */
     private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 64;
     /** A file is compacted if half of this many adjacent entries are tombstones. */
     private static final int TOMBSTONE_WINDOW_ENTRIES = 4096;
-
-    private static final long LIMITER_PERIOD_MICROS = 8_000;
-    /** The size of the reads and the writebacks of compactions, behind each of which a page or a sync of the log can wait. */
-    private static final int BACKGROUND_IO_BYTES = 256 << 10;
 
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final long memoryBudgetBytes;
@@ -79,7 +74,6 @@ final class RocksOptions implements AutoCloseable {
     private final long fileBytes;
     private final long maxCompactionBytes;
     private final Cache blockCache;
-    private final RateLimiter tableWriteLimiter;
 
     RocksOptions(long memoryBudgetBytes, long diskBytes) {
         if (memoryBudgetBytes < MIN_MEMORY_BUDGET_BYTES) {
@@ -93,8 +87,6 @@ final class RocksOptions implements AutoCloseable {
         int shardBits = Long.numberOfTrailingZeros(Long.highestOneBit(memoryBudgetBytes / MIN_CACHE_SHARD_BYTES));
         blockCache = new LRUCache(memoryBudgetBytes, Math.min(shardBits, MAX_CACHE_SHARD_BITS), false, 0.5);
         nativeObjects.add(blockCache);
-        tableWriteLimiter =
-                registerObject(new RateLimiter(TableWritePacer.UNLIMITED_BYTES_PER_SECOND, LIMITER_PERIOD_MICROS));
     }
 
     /** Returns the input of the compactions that can run together: that of level 0, which has no limit, and two others. */
@@ -114,10 +106,6 @@ final class RocksOptions implements AutoCloseable {
     /** Returns whether the block cache lacks room for another memtable, so that a new block soon evicts an old one. */
     boolean isBlockCacheFull() {
         return blockCache.getUsage() > memoryBudgetBytes - memtableBytes;
-    }
-
-    void setTableWriteRate(long bytesPerSecond) {
-        tableWriteLimiter.setBytesPerSecond(bytesPerSecond);
     }
 
     int getMaxReaderCount(boolean hasLargeDocuments) {
@@ -154,11 +142,7 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxBackgroundJobs(1 + limitThreadCount(1, MAX_COMPACTION_COUNT))
                 .setMaxFileOpeningThreads(2)
                 // Spreads the writeback of a new file, which would otherwise delay the syncs of the log.
-                .setBytesPerSync(BACKGROUND_IO_BYTES)
-                .setCompactionReadaheadSize(BACKGROUND_IO_BYTES)
-                .setRateLimiter(tableWriteLimiter)
-                // The default without a rate limiter. With one, RocksDB would take its initial rate.
-                .setDelayedWriteRate(16 << 20)
+                .setBytesPerSync(1 << 20)
                 // Preallocation would take tens of megabytes per node for files that stay empty.
                 .setAllowFAllocate(false)
                 // Each change of the manifest copies all of it.

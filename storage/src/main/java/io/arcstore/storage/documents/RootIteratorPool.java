@@ -100,10 +100,6 @@ final class RootIteratorPool {
         return new RootIterator(rocks, snapshot, currentGeneration, fillsCache);
     }
 
-    synchronized long getScanCount() {
-        return scanCount;
-    }
-
     /** @param isReusable false if the iterator has failed, or may hold a large block */
     void releaseIterator(RootIterator iterator, boolean isReusable) {
         synchronized (this) {

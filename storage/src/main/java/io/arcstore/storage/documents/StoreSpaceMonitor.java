@@ -44,7 +44,6 @@ final class StoreSpaceMonitor implements AutoCloseable {
     private volatile boolean hasLargeDocuments = true;
 
     // Guarded by disk.
-    private final TableWritePacer writePacer = new TableWritePacer(System.nanoTime());
     private TableStatistics tables = new TableStatistics(0, 0, 0);
     private long measuredVersion = -1;
     private StoreFootprint footprint = StoreFootprint.EMPTY;
@@ -98,7 +97,8 @@ final class StoreSpaceMonitor implements AutoCloseable {
     /** Blocks the writer of large documents while level 0 has many files, because every cursor holds a block of each. */
     void awaitTopLevelCompaction() throws RocksDBException {
         while (!dispatcher.isStopped()
-                && countTopLevelFiles() >= database.options().getMaxTopLevelFileCount()
+                && Long.parseLong(database.rocks().getProperty("rocksdb.num-files-at-level0"))
+                        >= database.options().getMaxTopLevelFileCount()
                 && database.rocks().getLongProperty("rocksdb.num-running-compactions") > 0) {
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
@@ -148,7 +148,6 @@ final class StoreSpaceMonitor implements AutoCloseable {
         isBacklogLarge = tables.topLevelBytes() > disk.getAvailableBytes() / 16
                 || (reclaimer.isBusy() && garbageBytes > Math.max(MIN_BACKLOG_GARBAGE_BYTES, tables.fileBytes() / 2));
         reclaimer.reportGarbage(Horizon.measureHorizon(rocks), tables.fileBytes(), garbageBytes);
-        paceTableWrites(rocks);
         long metadataBytes = rocks.getLongProperty(metadata, "rocksdb.live-sst-files-size");
         long compactionBytes = database.options().getCompactionBytes(tables.topLevelBytes());
         long backlogBytes = Math.min(tables.fileBytes(), compactionBytes)
@@ -165,24 +164,6 @@ final class StoreSpaceMonitor implements AutoCloseable {
                         || reclaimer.isBusy()
                         || rocks.getAggregatedLongProperty("rocksdb.compaction-pending") > 0
                         || rocks.getLongProperty("rocksdb.num-running-compactions") > 0);
-    }
-
-    private long countTopLevelFiles() throws RocksDBException {
-        return Long.parseLong(database.rocks().getProperty("rocksdb.num-files-at-level0"));
-    }
-
-    private void paceTableWrites(RocksDB rocks) throws RocksDBException {
-        boolean isUrgent = isBacklogLarge
-                || disk.isDebtUrgent()
-                || disk.getSpace().isFull()
-                || reclaimer.isBusy()
-                || rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 1
-                || countTopLevelFiles() >= RocksOptions.MEMTABLES_PER_TOP_LEVEL;
-        long backlogBytes = rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
-        long scanCount = database.getRootIterators().getScanCount();
-        database.options()
-                .setTableWriteRate(
-                        writePacer.chooseBytesPerSecond(scanCount, backlogBytes, isUrgent, System.nanoTime()));
     }
 
     private void pauseIfContended() {
