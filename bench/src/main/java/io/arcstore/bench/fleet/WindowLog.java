@@ -72,6 +72,11 @@ public final class WindowLog {
                 return null;
             });
         }
+        appendLines(file, lines);
+    }
+
+    /** Concurrent trials share {@code file}, and their buffered writes would interleave within a line. */
+    private static synchronized void appendLines(Path file, List<String> lines) {
         try {
             Files.write(file, lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         } catch (IOException failure) {
