@@ -54,3 +54,22 @@ All three clusters ran each rate at once, which saturated the network between th
 A profile of the window of the split showed code that ran for the first time on the event loop: the derivation of codecs, class loading, the linking of lambdas and call sites, and a burst of compilation after deoptimizations.
 We guessed that the deoptimizations cost most. Limits on uncommon traps and a lower priority for the compiler threads gained nothing: with them, the loss of a zone had a p99 of 22 to 29 ms.
 [code-warm-up.md](code-warm-up.md) has the later attempts.
+
+## After the changes for zones and split roots
+
+Commit e425909 has [moments-of-change.md](moments-of-change.md) and [split-root-leaders.md](split-root-leaders.md). Its three runs, at the same time on three clusters, are in [performance.md](../docs/performance.md#slow-nodes-and-changes).
+**They cannot show whether the targets hold**, because the hosts were far more contended than above: the floor had a p99 of 20 to 43 ms, and nearly every window missed with or without a fault.
+
+A run before them had only the first of those changes, ten generator machines, and a floor of 10 ms. It missed 36 of 59 windows, and no request failed. Shoppers' p99 over the floor, in ms:
+
+| Window | 7602fed, three runs | That run | e425909, three runs |
+|---|---|---|---|
+| The whole run | 9.0/5.0, 8.1/3.4, 8.0/3.6 | 18/10 | 35/21, 88/43, 35/20 |
+| The worst of the first split | 18/6.8, 22/4.2, 14 | 13/6.5 | 34/18, 214/72, 58/40 |
+| The first of a zone's loss | 71, 44, 19 over 5 to 6 | 20/12 | 27/20, **179/44**, 23/15 |
+| The first of its return | 28, 14, 13 | 25/12 | 23/15, **195/29**, 36/18 |
+
+In three of these four runs, those windows no longer stand out from the others, at up to about twice the floor. In the most contended cluster they still do, and we did not trace why.
+The seller's p99 over the loss of a zone was 537 ms without the second change, and 150, 848 and 42 with it.
+
+The pages' p99 was 1.6 to 2.4 times the floor in all seven runs. So a limit of the floor plus 5 ms can hold only while the floor is below about 7 ms.
