@@ -94,4 +94,4 @@ From run 3 on, the shared disk had only 8 to 11 GiB free. The files other than t
 - CPU per page is above the earlier single runs for both unchanged systems: by 28 to 29% for 0.2.0, and by 12 to 18% for PostgreSQL. The concurrent systems are a possible cause.
   Compare the ratios, and do not set 298 µs against the earlier 326.
 - A straight line through the two rates gives a587be5 a fixed 0.64 cores and 227 µs for each further page. For 0.2.0 that is 0.92 and 319, and for PostgreSQL 0.33 and 248.
-  The loss to PostgreSQL is therefore in the part that does not grow with the rate: timers, wake-ups with small batches and background work are candidates, and no profile was taken here.
+  The loss to PostgreSQL is therefore in the part that does not grow with the rate: timers, wake-ups with small batches and background work are candidates, and no profile was taken here. [cpu-by-cause.md](cpu-by-cause.md) has one.
