@@ -21,7 +21,7 @@ Twelve nodes of 4 cores with TLS, 23 GB of JSON each and 9,000 pages/s from 100 
 | The load generators' 25 I/O threads shared 4 cores with the network tunnels, and waited up to nine times as long as they ran. | More cores for the generators. This was the measurement's fault. |
 | At the return, the slow answers came from the nodes that had stayed, not from those that returned. Each leader sent all missed entries at once, in frames above 1 MiB, and iterations took up to 88 ms. | Leaders pace the catch-up. |
 | Clients sent reads and probes to a returned node at its first answer. It was behind and demoted, so the read took two more round trips. | After an absence of 3 s, its scores start at 0.5. |
-| At the loss, each waiting write polled the survivors every 8 ms. Polls are shared only within one client, so 100 clients doubled the CPU time of the nodes' loops and of their own. | The backoff is a quarter of the call's age, not 1/32: about 16 polls in 500 ms instead of 56. |
+| At the loss, each waiting write polled the survivors every 8 ms. Polls are shared only within one client, so 100 clients doubled the CPU time of the nodes' loops and of their own. | Up to 40 ms, the backoff is a quarter of the call's age, not 1/32: about 20 polls in 500 ms instead of 56. |
 | Each refusal of such a poll compared whole arc descriptors in a set, which was 7% of the loop's samples. | It compares ids and revisions. |
 | A split connects nodes of one zone for the first time. Their certificate checks ran in the interpreter, for 15 ms per node on the loop. | Netty delegates them to another thread. |
 | At all three, up to 90 deoptimizations per second kept the optimizing compiler at 0.4 to 0.8 cores. | `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0`, which compile unused branches too. |
@@ -50,6 +50,7 @@ Their cost on a saturated node is not measured.
 | `SCHED_IDLE` for the compiler and for compactions | No difference: during the split the loop waited for a core 17 to 28% of the time, against 12 to 28% on the other nodes. |
 | A scheduler slice of 100 µs, or a nice value of -10, for the loop | No difference that the noise let us see. |
 | `SCHED_FIFO` for the loop | It ended the waits for a core. Not kept, because it needs a privilege and can starve the machine. |
+| A quarter of the age up to 200 ms | In seed 82445, with two of three disks capped, a write across partitions spent 0.8 s in four such waits and reached its timeout of 5 s. |
 | Start pacing when a probe of the follower ends | It never started: nothing is sent to an unreachable follower, so its log still matches. |
 | Count as paced while bytes are withheld | Releasing the last bytes started the pacing again, for good. `CatchUpTest` found both. |
 | Pace whenever the other voters are reachable and have been sent everything | If the disk of one of them hung, commits waited for the paced follower's whole backlog. Pacing now ends when an entry has waited 100 ms for its commit. `CatchUpTest` has the script. |

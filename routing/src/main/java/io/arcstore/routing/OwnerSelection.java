@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 abstract class OwnerSelection {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int CALL_AGE_PER_BACKOFF = 32;
 
-    /** A retry is late by at most a quarter of its wait. More retries would double the load of the nodes that survive a zone. */
-    private static final int CALL_AGE_PER_BACKOFF = 4;
+    /** Up to this, the backoff grows faster. More early retries would double the load of the nodes that survive a zone. */
+    private static final long MAX_EARLY_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private static final int CALL_AGE_PER_EARLY_BACKOFF = 4;
 
     final RouterContext context;
     private List<Peer> refusingPeers = List.of();
@@ -69,7 +72,9 @@ abstract class OwnerSelection {
     }
 
     static long getBackoffNanos(Call call, long nowNanos) {
-        return Math.max(
-                MIN_BACKOFF_NANOS, Math.min((nowNanos - call.startNanos) / CALL_AGE_PER_BACKOFF, MAX_BACKOFF_NANOS));
+        long ageNanos = nowNanos - call.startNanos;
+        long earlyBackoffNanos = Math.min(ageNanos / CALL_AGE_PER_EARLY_BACKOFF, MAX_EARLY_BACKOFF_NANOS);
+        long lateBackoffNanos = Math.min(ageNanos / CALL_AGE_PER_BACKOFF, MAX_BACKOFF_NANOS);
+        return Math.max(MIN_BACKOFF_NANOS, Math.max(earlyBackoffNanos, lateBackoffNanos));
     }
 }
