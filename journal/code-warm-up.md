@@ -74,4 +74,5 @@ Nodes with `--lazy-heap` or less than 1 GiB of heap skip it, so local clusters a
 
 ## Open
 
+- [moments-of-change.md](moments-of-change.md) found further causes, and reverses the verdict on the trap limits.
 - Refused connections still cost the I/O threads 330 to 910 ms of stack traces in those 25 s, inside the JDK and Netty.

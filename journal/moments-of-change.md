@@ -3,7 +3,7 @@
 ## Problem
 
 On [twelve machines](twelve-machines.md), slow nodes no longer showed in shoppers' pages, but the first second of these three changes did. [Code warm-up](code-warm-up.md) had blamed code that
-runs for the first time, and none of its remedies helped. That was one cause of five.
+runs for the first time, and none of its remedies helped. That was one cause of several.
 
 ## Method
 

@@ -2,32 +2,33 @@
 
 Known misses and findings that nobody has fixed. [Performance](../docs/performance.md) has the current figures.
 
-## Loss
+## After an accepted loss
 
-**`scrub --accept-loss` can undo an acknowledged write outside the lost range.** On three real nodes: acknowledge a batch that checks the version of a document of 8 KB and puts others, kill all nodes before a checkpoint,
-damage the checked document beyond parity on all of them, start them, and accept the loss. The log has the batch but not its outcome, so the replay fails the condition (3 of 3 runs). A batch across partitions
-then stays applied on the other partitions (1 run). The undone writes are in the saved files. After a clean stop, both kinds survived.
-The leader could log the outcome of every conditional write, as `WriteResolver` does for small documents, and a participant could apply a decided write without its conditions.
+If all owners crash and lose a document beyond parity, `scrub --accept-loss` cannot decide a write that read it and whose outcome is in no log ([logged-outcomes.md](logged-outcomes.md)). It saves and reports that write, and does not apply it.
+Such a write can have been acknowledged in two cases: around the finalization of an upgrade, and, by the code, when a child arc answers a retry before its parent has logged the outcome.
 
 ## Latency
 
-- Shoppers' p99 misses 15 ms in the window of a zone's loss, and in some runs at its return and at a first split ([twelve-machines.md](twelve-machines.md)).
-  Only the first such event of a process is slow. Preloading helps the split alone, and an AOT cache gained little ([code-warm-up.md](code-warm-up.md)).
-- The split seller's page waits for the leader of every written partition: up to a second at a zone's loss, and up to 177 ms until a slow leader has handed over.
-  On three nodes of one machine its median is 3.3 to 3.8 times the shoppers'. Clock skew of the client slows it, and a read can delay that root's writes by up to 128 ms ([split-root-pages.md](split-root-pages.md)).
-- The first heavy user of a process raises page p99 to between 12 and 32 ms. Backups have no byte rate ([heavy-users.md](heavy-users.md)).
+- The changes for a zone's loss and return, the first split and the split seller's leaders were measured only on contended hosts, where nearly every window missed its target. They need a run with a quorum floor below 7 ms.
+  In the most contended cluster, the loss and the return still had four to seven times the floor ([twelve-machines.md](twelve-machines.md)).
+- The partitions of a split move at once, so all nodes of a small cluster compact together ([moments-of-change.md](moments-of-change.md)).
+- The split seller's page needs the leader of every written partition, so it is slow for the first 40 to 100 ms of a fault. Leaderships return to a node whose other arcs are catching up ([split-root-leaders.md](split-root-leaders.md)).
+  Its median is 3.3 to 3.8 times the shoppers' on three nodes of one machine, and 3.9 times at 10,500 orders/s. Clock skew of the client slows it, and a read can delay that root's writes by up to 128 ms ([split-root-pages.md](split-root-pages.md)).
+- Heavy users raise page p99 above 15 ms on a contended host, and puts of 4 MiB as the first heavy user do on any. Large writes are validated before they are paced. Backups have no byte rate ([heavy-users.md](heavy-users.md)).
+- Training a dictionary takes a core for seconds beside pages.
+- With two of three disks capped, writes across partitions can queue for nearly their whole timeout.
+- A leadership transfer costs the conditional writes in flight one retry. In seed 25499 a large write was retried after `OVERLOADED`, and in one seed an arc of five replicas had no leader for 4.3 s after all nodes were killed.
 - Packet loss took up to 11 s to move a node's leaderships. Slow reads of the store do not mark a node as slow ([slow-nodes.md](slow-nodes.md)).
 - With 100 clients and all nodes on one overloaded machine, a kill and return gave a p99 of 0.4 to 6 s.
 - `scripts/faults overload` fails its own check, as on 0.2.0. It needs a run on an idle machine ([node-overload.md](node-overload.md)).
 - On nodes that are short of CPU, 9 to 20% of write attempts first go to an owner that does not lead.
-- A split logs `peer unreachable` for a peer that is reachable.
 
 ## Cost
 
 - A page costs 1.05 to 1.3 times a tuned PostgreSQL's CPU time. The difference is a fixed 0.64 cores on three nodes, against 0.33, which nobody has profiled ([production-profile.md](production-profile.md)).
 - With data in memory and one client, 0.3.0 has not been compared with PostgreSQL.
-- The gateway takes about 100 µs per page, against a target of 40 ([event-loop.md](event-loop.md#the-gateway)).
-- 7,500 pages/s on each of twelve machines, and 10,500 writes/s to one seller, were only run on a saturated network.
+- The gateway takes 66 to 93 µs per page when saturated, against a target of 40. Its lower inlining limits cost as much as its other changes gained ([gateway-cpu.md](gateway-cpu.md)).
+- 7,500 pages/s on each of twelve machines was only run on a saturated network.
 
 ## Recovery
 
@@ -47,16 +48,13 @@ The leader could log the outcome of every conditional write, as `WriteResolver` 
 
 - The DNS cache's lifetime of 1 s, against a real name server.
 - Dictionaries in the simulator; only the fault harness has them.
-- `BadSectorIT` is skipped without `btrfs-progs`. With it, 1 of 4 runs failed in its own setup: a sector that it broke under a running node was readable, perhaps because the node had already restored it.
+- `BadSectorIT` is skipped without `btrfs-progs`.
+- The replay after an accepted loss in seeded runs: none of 2,000 emptied a range. Only scenarios and `LastCopyIT` cover it.
 - The fleet of 240 nodes, on 0.3.0.
 
 ## Code to simplify
 
-- `Scrubber.isBusy` and `PageActivity` both decide whether a node serves pages, with different thresholds. The scrub should ask `PageActivity`.
 - `CompressedValuesTest`, `RocksDocumentStoreTest` and `ModelledStore` each open and close a store in the same way. The tests should use `ModelledStore`.
-- `bench.heavy.JavaTarget` repeats the put and the patch of `bench.operations.JavaApi`.
-- `WritePacer.submitLargeWrite` passes an obsolete write through the expiry of `BulkPacer`, and so tests it twice. `BulkPacer` should skip the charge itself.
 - The backfill of sidecars verifies a table before and after it encodes it. The first pass only keeps a damaged table from ending the backfill.
 - `BufferedStore.awaitCapacity` is `runAfterWrites` with a second list of waiters.
-- `TransactionRules.finish` skips the writes of a failed prepare. That special case goes once the log records outcomes.
 - `RocksEventListener` holds `hasFlushRequestFailed` for `RocksDatabase`, which alone sets and reads it apart from one reset.
