@@ -50,7 +50,7 @@ Their cost on a saturated node is not measured.
 | `SCHED_IDLE` for the compiler and for compactions | No difference: during the split the loop waited for a core 17 to 28% of the time, against 12 to 28% on the other nodes. |
 | A scheduler slice of 100 µs, or a nice value of -10, for the loop | No difference that the noise let us see. |
 | `SCHED_FIFO` for the loop | It ended the waits for a core. Not kept, because it needs a privilege and can starve the machine. |
-| A quarter of the age up to 200 ms | In seed 82445, with two of three disks capped, a write across partitions spent 0.8 s in four such waits and reached its timeout of 5 s. |
+| A quarter of the age up to 200 ms | In seed 82445, with two of three disks capped, a write across partitions spent 0.8 s in four such waits and reached its timeout of 5 s. The limit of 40 ms did not save it: each retry also went to the end of the queue of transactions. Ordering that queue by the start of the call took the longest write to 2.8 s. |
 | Start pacing when a probe of the follower ends | It never started: nothing is sent to an unreachable follower, so its log still matches. |
 | Count as paced while bytes are withheld | Releasing the last bytes started the pacing again, for good. `CatchUpTest` found both. |
 | Pace whenever the other voters are reachable and have been sent everything | If the disk of one of them hung, commits waited for the paced follower's whole backlog. Pacing now ends when an entry has waited 100 ms for its commit. `CatchUpTest` has the script. |

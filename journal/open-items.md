@@ -16,7 +16,6 @@ Such a write can have been acknowledged in two cases: around the finalization of
   Its median is 3.3 to 3.8 times the shoppers' on three nodes of one machine, and 3.9 times at 10,500 orders/s. Clock skew of the client slows it, and a read can delay that root's writes by up to 128 ms ([split-root-pages.md](split-root-pages.md)).
 - Heavy users raise page p99 above 15 ms on a contended host, and puts of 4 MiB as the first heavy user do on any. Large writes are validated before they are paced. Backups have no byte rate ([heavy-users.md](heavy-users.md)).
 - Training a dictionary takes a core for seconds beside pages.
-- With two of three disks capped, writes across partitions can queue for nearly their whole timeout.
 - A leadership transfer costs the conditional writes in flight one retry. In seed 25499 a large write was retried after `OVERLOADED`, and in one seed an arc of five replicas had no leader for 4.3 s after all nodes were killed.
 - Packet loss took up to 11 s to move a node's leaderships. Slow reads of the store do not mark a node as slow ([slow-nodes.md](slow-nodes.md)).
 - With 100 clients and all nodes on one overloaded machine, a kill and return gave a p99 of 0.4 to 6 s.
@@ -50,6 +49,7 @@ Such a write can have been acknowledged in two cases: around the finalization of
 - Dictionaries in the simulator; only the fault harness has them.
 - `BadSectorIT` is skipped without `btrfs-progs`.
 - The replay after an accepted loss in seeded runs: none of 2,000 emptied a range. Only scenarios and `LastCopyIT` cover it.
+- The order of retried writes in the queue of transactions. Only seed 82445 showed their starvation.
 - The fleet of 240 nodes, on 0.3.0.
 
 ## Code to simplify

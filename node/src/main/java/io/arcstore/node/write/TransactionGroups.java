@@ -28,7 +28,8 @@ final class TransactionGroups {
     interface Candidate {
         Request.Write getWrite();
 
-        long getDeadlineNanos();
+        /** A retry keeps this, so later calls cannot starve a write whose attempts time out in the queue. */
+        long getCallStartNanos();
 
         /** Returns how often the write has been proposed without a result. */
         int getProposalCount();
@@ -65,7 +66,7 @@ final class TransactionGroups {
     private void proposeGroup(ArcReplica replica, Group group) {
         List<Candidate> candidates = group.candidates;
         long nowNanos = scheduler.getNanos();
-        candidates.sort(Comparator.comparingLong(candidate -> candidate.getDeadlineNanos() - nowNanos));
+        candidates.sort(Comparator.comparingLong(candidate -> candidate.getCallStartNanos() - nowNanos));
         List<Candidate> members = candidates.subList(0, replica.getRaft().canPropose() ? countMembers(candidates) : 0);
         if (members.isEmpty()) {
             groups.remove(replica);

@@ -280,8 +280,8 @@ public final class WriteService {
         }
 
         @Override
-        public long getDeadlineNanos() {
-            return deadlineNanos;
+        public long getCallStartNanos() {
+            return arrival.getCallStartNanos();
         }
 
         @Override
