@@ -245,3 +245,32 @@ Only integration tests on real processes covered bad sectors (`BadSectorIT`), a 
 Only the simulator covers `--accept-loss` with a prepared patch.
 
 **Slow, but not wrong:** with one of three nodes paused, `cluster scrub` took 432 s to report that none of 61 arcs could be verified.
+
+## Fifth check: logged outcomes, forwarded reads and paced catch-up
+
+No run found a loss or a wrong answer. A new recorder and checker, which share no code with the project and are not in the repository, used two gateways and five nodes with TLS on a shared machine.
+Proxies delayed or blocked single links. The load had conditional batches, sequential writers on striped, range-split and unsplit roots, appended orders, 900 roots that exceed the smaller nodes' cache,
+chunked uploads of up to 4 MB, and pipelined reads. The checker requires that each page is one snapshot and agrees with real time. It rejected all 19 falsified histories.
+
+| Commit | Driver | Operations | Faults | Violations |
+|---|---|---|---|---|
+| f78e8bb | Recorder | 131,940 | 9 rounds | 0 |
+| 4dde9c4, merged with the cache changes that followed it | Recorder | 127,530 | 17 rounds | 0 |
+| The same | Harness | 257,771 | 9 rounds | 0 |
+| 39bddf5 | Recorder | 229,203 | 30 rounds: delayed, paused, partitioned and killed leaders; a kill of the leader or the other follower just after a follower's return; kills of gateways and of all nodes; splits; drains | 0 |
+| 39bddf5 | Harness, seed 51 | 413,244 | 31 in 14 rounds: kills, pauses, partitions, packet loss, an old and an empty disk, bit flips, maximum-size requests, a new node, a drain | 0 |
+
+| Promise | Evidence on 39bddf5 |
+|---|---|
+| P1, P2, P8, atomic batches, versions, exact bytes | The recorder's 71,483 acknowledged writes and 127,408 answered reads, which include all roots after a final kill of all nodes. The nodes counted at least 30,812 logged outcomes and 5,227 forwarded steps, and `late_leaders_replaced` summed to 396. |
+| P3, P6, cursors, exports | Harness only: 1,150 pages reached only owners, none of 480 writes with a superseded epoch was accepted, and 16 paged reads and exports were exact. |
+| P4, P5 | In two drains with a killed leader, all 18,429 reads succeeded and no write did. Both resumes without that node were refused. |
+| P7, idempotency keys | 5,250 repetitions returned their original version. No refused write and none of 179 aborted uploads appeared. |
+| P9 | No process exited by itself, and three scrubs left nothing damaged. |
+| Upgrade and rollback | `scripts/check-upgrade` passed against a build of 61098cc. |
+
+`./arcstore demo`, and 20 s of the marketplace with `--verify all` on 5,375 roots, had no error and no wrong answer on that commit.
+
+Not covered: power loss, clock changes, full disks, backups, overload, token permissions, `--accept-loss` with logged outcomes, and faults in a cluster of mixed releases.
+The runs did not measure whether a kill interrupted a paced catch-up, or how often a validation was answered from its cache.
+They precede fa0a589 and 96f3c41, which change the backoff of clients and the queue order of writes across partitions.
