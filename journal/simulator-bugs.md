@@ -137,6 +137,12 @@ Four of 100,096 seeds failed on a587be5:
 | 21279, 25499 | **A large write timed out without any fault.** It waited for its turn beside pages, was then refused for an old epoch, and still delayed the next turn by up to 2 s. A few moves or splits used up its timeout. | A write that will be refused for its epoch, or that has a result, is neither held back nor charged. `HeavyUserTest` has the script. |
 | 5296, 7196 | **The same symptom again.** After each refusal for its epoch, the write joined the end of the queue, and each attempt could wait 3 s. | The [queue's order and limit](large-write-queue.md) follow the call, not the attempt. `HeavyUserTest` has the scripts. |
 
+Seed 79206 failed on 002b11de:
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 79206 | **A salvage copied one chunk per second.** It asked every owner for each chunk, and an owner that was behind the retained log delayed each reply by its 1 s catch-up timeout. With one document per chunk, the salvages took 123 s. No range was emptied. | After a truncated reply, a salvage reads on from only the owners that have more. A loss still takes the replies of all owners. The salvages now take 10 s. |
+
 ## How sensitive the seeds are
 
 Each planted bug was also run against seeds 1 to 1,000. The table has the first seed that failed.

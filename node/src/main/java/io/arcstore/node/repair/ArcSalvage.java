@@ -108,6 +108,43 @@ final class ArcSalvage {
         }
 
         private void salvageNextMarks() {
+            readNextMarks(marks -> owners.readIntervals(
+                    replica,
+                    machine.getState(),
+                    marks,
+                    responses -> continueAfter(responses.values(), () -> fillMarks(marks, responses))));
+        }
+
+        /**
+         * Reads on from only the owners whose {@code previousResponses} were truncated, because a lagging owner delays each of its
+         * responses. These reads prove no loss: that takes the responses of all owners.
+         */
+        private void copyRemainingChunks(Map<String, Response> previousResponses) {
+            List<String> sourceIds = previousResponses.entrySet().stream()
+                    .filter(entry ->
+                            entry.getValue().requireType(IntervalContents.class).continuation() != null)
+                    .map(Map.Entry::getKey)
+                    .toList();
+            if (sourceIds.isEmpty()) {
+                salvageNextMarks();
+                return;
+            }
+            readNextMarks(marks -> owners.readIntervals(
+                    replica,
+                    sourceIds,
+                    machine.getState(),
+                    marks,
+                    responses -> continueAfter(responses.values(), () -> {
+                        for (Response response : responses.values()) {
+                            IntervalContents contents = response.requireType(IntervalContents.class);
+                            replaceIntervals(contents.intervals(), contents.documents());
+                        }
+                        copyRemainingChunks(responses);
+                    })));
+        }
+
+        /** Ends the salvage instead of calling {@code onMarks} if no mark remains. */
+        private void readNextMarks(Consumer<List<Interval>> onMarks) {
             Interval interval = machine.getArc().extent().interval();
             store.readSnapshot(DamagedDataException.catchIn(view -> listMarks(view, interval)), marks -> {
                 if (marks.isEmpty()) {
@@ -116,12 +153,7 @@ final class ArcSalvage {
                 } else if (marks.get().isEmpty()) {
                     store.flush(() -> continueAfter(List.of(), this::unfreezeReplica));
                 } else {
-                    owners.readIntervals(
-                            replica,
-                            machine.getState(),
-                            marks.get(),
-                            responses -> continueAfter(
-                                    responses.values(), () -> fillMarks(marks.get(), responses.values())));
+                    onMarks.accept(marks.get());
                 }
             });
         }
@@ -139,9 +171,9 @@ final class ArcSalvage {
             return marks;
         }
 
-        private void fillMarks(List<Interval> marks, Collection<Response> responses) {
+        private void fillMarks(List<Interval> marks, Map<String, Response> responses) {
             IntervalSet missing = IntervalSet.copyOf(marks);
-            for (Response response : responses) {
+            for (Response response : responses.values()) {
                 IntervalContents contents = response.requireType(IntervalContents.class);
                 replaceIntervals(contents.intervals(), contents.documents());
                 contents.intervals().forEach(missing::remove);
@@ -153,7 +185,7 @@ final class ArcSalvage {
             }
             List<Interval> lost = missing.toList();
             if (lost.isEmpty()) {
-                salvageNextMarks();
+                copyRemainingChunks(responses);
             } else if (replica.getArcId() == Arc.CONTROLLER_ID) {
                 // Every node also keeps the topology outside the arc of the controller.
                 replaceIntervals(

@@ -76,7 +76,16 @@ final class OwnerCalls {
     /** Asks the other owners for the {@link IntervalContents} of {@code intervals} at the index of {@code state}. */
     void readIntervals(
             ArcReplica replica, ArcState state, List<Interval> intervals, Consumer<Map<String, Response>> callback) {
-        callSources(replica, listPeerIds(replica), createRead(state, intervals), _ -> false, callback);
+        readIntervals(replica, listPeerIds(replica), state, intervals, callback);
+    }
+
+    void readIntervals(
+            ArcReplica replica,
+            List<String> sourceIds,
+            ArcState state,
+            List<Interval> intervals,
+            Consumer<Map<String, Response>> callback) {
+        callSources(replica, sourceIds, createRead(state, intervals), _ -> false, callback);
     }
 
     /**

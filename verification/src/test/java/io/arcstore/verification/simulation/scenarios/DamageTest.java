@@ -55,11 +55,20 @@ class DamageTest extends DamageScenario {
         damageOrders("n1", 0, 5);
         damageOrders("n2", 0, 5);
         damageOrders("n3", 7, 8);
+        List<String> sourceIds = new ArrayList<>();
+        cluster.getNetwork().addObserver(envelope -> {
+            if (envelope.message() instanceof PeerMessage.Call call
+                    && call.request() instanceof RepairRequest.ReadIntervals read
+                    && !read.intervals().isEmpty()) {
+                sourceIds.add(envelope.receiverId());
+            }
+        });
 
         acceptLoss("n1");
         awaitRepair();
 
         assertThat(sumCounters("emptied_ranges")).isZero();
+        assertThat(sourceIds).containsSubsequence("n3", "n3").containsOnlyOnce("n2");
     }
 
     @Test
