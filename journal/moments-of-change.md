@@ -40,7 +40,14 @@ The backoff and the cheaper refusal came last, and were measured only together w
 
 The trap limits had [seemed useless](code-warm-up.md#options) on an overloaded machine. Given to every fourth node of one run, they left the compiler at 4 and 9% of a core during the return, against 15 to 64% on the nodes with the default limits.
 We measured their cost on 22 machines, each with three nodes, TLS and 6,000 pages/s in memory, three alternating runs with and without. The median ratio of CPU time per page was 1.006, and the range 0.86 to 1.09.
-Their cost on a saturated node is not measured.
+**We removed them again**, because that load hid their cost. In memory at 40,000 pages/s, with three nodes on six cores of an idle machine, 20,000 shoppers, and three runs of 15 s after 40 s of warm-up:
+
+| Build | Pages per CPU-second | Page p99, ms |
+|---|---|---|
+| 39bddf5 | 13,868; 14,555; 14,474 | 16.8; 20.4; 30.2 |
+| **With the default trap limits** | 14,336; 16,043; 16,713 | 11.5; 12.9; 13.4 |
+| Also with the default inlining | 15,064; 17,447; 18,500 | 21.1; 9.7; 8.6 |
+| 0.2.0, the second of three copies | 14,505; 14,380; 15,398 | 7.2; 9.9; 5.5 |
 
 ## What failed
 

@@ -2,6 +2,13 @@
 
 Known misses and findings that nobody has fixed. [Performance](../docs/performance.md) has the current figures.
 
+## Failing seeds
+
+Three of the seeds 1 to 100,000 fail on fe5d32f. All three pass on 002b11d, where the client's retries have another timing.
+
+- **56836, a possible loss:** `n5 has lost the acknowledged entry 26 of arc 4; its log ends at 0`.
+- 17201 and 54350: an arc keeps an open transaction after the faults have ended.
+
 ## After an accepted loss
 
 If all owners crash and lose a document beyond parity, `scrub --accept-loss` cannot decide a write that read it and whose outcome is in no log ([logged-outcomes.md](logged-outcomes.md)). It saves and reports that write, and does not apply it.
@@ -24,13 +31,14 @@ Such a write can have been acknowledged in two cases: around the finalization of
 
 ## Cost
 
-- A page costs 1.05 to 1.3 times a tuned PostgreSQL's CPU time. The difference is a fixed 0.64 cores on three nodes, against 0.33, which nobody has profiled ([production-profile.md](production-profile.md)).
-- With data in memory and one client, 0.3.0 has not been compared with PostgreSQL.
+- A page costs 1.04 to 1.2 times a tuned PostgreSQL's CPU time, and its profile is flat. At 3,000 pages/s per node, the tail comes from long iterations of the event loop, whose cause is unknown ([cpu-by-cause.md](cpu-by-cause.md)).
+- In memory, 0.3.0 was compared with PostgreSQL only on an overloaded machine, where it reached 1.7 times instead of 2.6. Its p99 at 40,000 pages/s is 13 ms, against 7 for 0.2.0. The inlining limits cost 5 to 11% there.
 - The gateway takes 66 to 93 µs per page when saturated, against a target of 40. Its lower inlining limits cost as much as its other changes gained ([gateway-cpu.md](gateway-cpu.md)).
 - 7,500 pages/s on each of twelve machines was only run on a saturated network.
 
 ## Recovery
 
+- A lagging owner can end a salvage with `STALE_EPOCH`, so that the command must be repeated.
 - A snapshot deletes a replica's old documents about 2 s before the new ones are durable. The sender still has them.
 - `cluster recover` ignores a node's refusal to save its documents.
 - After log damage beyond parity and a checkpoint, a child arc that is created again, and then crashes before its creation is durable, forgets its parent's unbounded loss.
