@@ -274,3 +274,5 @@ chunked uploads of up to 4 MB, and pipelined reads. The checker requires that ea
 Not covered: power loss, clock changes, full disks, backups, overload, token permissions, `--accept-loss` with logged outcomes, and faults in a cluster of mixed releases.
 The runs did not measure whether a kill interrupted a paced catch-up, or how often a validation was answered from its cache.
 They precede fa0a589 and 96f3c41, which change the backoff of clients and the queue order of writes across partitions.
+
+A repetition on fe5d32f found no violation in 545,405 operations of the fault harness, with 27 faults and 57 splits. A salvage on three real nodes, each damaged beyond parity at different keys, kept all 5,997 documents.

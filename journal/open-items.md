@@ -6,8 +6,9 @@ Known misses and findings that nobody has fixed. [Performance](../docs/performan
 
 Three of the seeds 1 to 100,000 fail on fe5d32f. All three pass on 002b11d, where the client's retries have another timing.
 
-- **56836, a possible loss:** `n5 has lost the acknowledged entry 26 of arc 4; its log ends at 0`.
-- 17201 and 54350: an arc keeps an open transaction after the faults have ended.
+- **56836, a possible loss:** `n5 has lost the acknowledged entry 26 of arc 4; its log ends at 0`. The leader still has the entry, and n5 got no snapshot.
+  n5 was damaged, and killed before it had stored the split that created arc 4. The parent arc was moving off n5. Probably n5 destroyed the parent before it had replayed the split, so that `ReplicaLifecycle` emptied the child's log.
+- 17201 and 54350: an arc keeps an open transaction after the faults have ended. In 17201 a participant has no leader, and two of its three replicas have no state. 54350 is not examined.
 
 ## After an accepted loss
 
@@ -39,6 +40,7 @@ Such a write can have been acknowledged in two cases: around the finalization of
 ## Recovery
 
 - A lagging owner can end a salvage with `STALE_EPOCH`, so that the command must be repeated.
+- An export to standard output that fails with `DATA_DAMAGED` ends in a truncated line.
 - A snapshot deletes a replica's old documents about 2 s before the new ones are durable. The sender still has them.
 - `cluster recover` ignores a node's refusal to save its documents.
 - After log damage beyond parity and a checkpoint, a child arc that is created again, and then crashes before its creation is durable, forgets its parent's unbounded loss.
