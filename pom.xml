@@ -5,7 +5,7 @@
 
   <groupId>io.arcstore</groupId>
   <artifactId>arcstore-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.3.1</version>
   <packaging>pom</packaging>
   <description>A distributed JSON document store.</description>
 
@@ -135,6 +135,12 @@
         <groupId>io.arcstore</groupId>
         <artifactId>arcstore-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.arcstore</groupId>
+        <artifactId>arcstore-model</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
       <dependency>
         <groupId>io.arcstore</groupId>

@@ -5,7 +5,7 @@
 
   <groupId>io.arcstore.examples</groupId>
   <artifactId>examples</artifactId>
-  <version>0.3.0</version>
+  <version>0.3.1</version>
   <packaging>pom</packaging>
   <description>Applications of the installed client. Run scripts/install-client first.</description>
 
@@ -23,7 +23,7 @@
     <dependency>
       <groupId>io.arcstore</groupId>
       <artifactId>arcstore-client</artifactId>
-      <version>0.3.0</version>
+      <version>0.3.1</version>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

@@ -19,18 +19,12 @@ public record ClusterVersion(int enabled, int required) {
 
     /** Throws INVALID_REQUEST unless {@code release} may run as a node of the cluster. */
     public void checkRelease(Release release) {
-        String prefix = "release " + release.version() + " has format version " + release.formatVersion();
         if (release.formatVersion() < required) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,
-                    prefix + ", but the cluster was finalized at version " + required
+                    "release " + release.version() + " has format version " + release.formatVersion()
+                            + ", but the cluster was finalized at version " + required
                             + "; run this node on the newer release");
-        }
-        if (release.formatVersion() > enabled + 1) {
-            throw new ArcstoreException(
-                    ErrorCode.INVALID_REQUEST,
-                    prefix + ", but the cluster is at version " + enabled
-                            + "; upgrade one release at a time, with 'arcstore cluster finalize-upgrade' after each");
         }
     }
 }

@@ -7,5 +7,5 @@ package io.arcstore.model;
  *     version.
  */
 public record Release(String version, int formatVersion) {
-    public static final Release CURRENT = new Release("0.3.0", 5);
+    public static final Release CURRENT = new Release("0.3.1", 6);
 }

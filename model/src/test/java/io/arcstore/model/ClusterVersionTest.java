@@ -10,14 +10,14 @@ class ClusterVersionTest {
     @CsvSource({
         "4, 4, 4,",
         "4, 4, 5,",
-        "4, 4, 6, one release at a time",
+        "4, 4, 6,",
         "4, 5, 4, finalized at version 5",
         "4, 5, 5,",
-        "4, 5, 6, one release at a time",
+        "4, 5, 6,",
         "5, 5, 4, finalized at version 5",
         "5, 5, 6,"
     })
-    void onlyConsecutiveReleasesRunTogether(int enabled, int required, int formatVersion, String expectedMessage) {
+    void onlyReleasesFromTheRequiredVersionOnRun(int enabled, int required, int formatVersion, String expectedMessage) {
         var check = assertThatCode(
                 () -> new ClusterVersion(enabled, required).checkRelease(new Release("test", formatVersion)));
 

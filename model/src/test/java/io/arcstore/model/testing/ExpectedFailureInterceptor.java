@@ -1,0 +1,42 @@
+package io.arcstore.model.testing;
+
+import java.lang.reflect.Method;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.InvocationInterceptor;
+import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
+import org.opentest4j.TestAbortedException;
+
+/** Inverts the result of a test method with {@link ExpectedFailure}. Its set-up and clean-up must succeed. */
+final class ExpectedFailureInterceptor implements InvocationInterceptor {
+    @Override
+    public void interceptTestMethod(
+            Invocation<Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context) {
+        requireFailure(
+                invocation,
+                method.getExecutable().getAnnotation(ExpectedFailure.class).value());
+    }
+
+    @Override
+    public void interceptTestTemplateMethod(
+            Invocation<Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context) {
+        interceptTestMethod(invocation, method, context);
+    }
+
+    static void requireFailure(Invocation<Void> invocation, String regex) {
+        try {
+            invocation.proceed();
+        } catch (TestAbortedException failedAssumption) {
+            throw failedAssumption;
+        } catch (Throwable failure) {
+            Pattern pattern = Pattern.compile(regex, Pattern.DOTALL);
+            for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+                if (pattern.matcher(cause.toString()).find()) {
+                    return;
+                }
+            }
+            throw new AssertionError("the failure does not match the expected /" + regex + "/", failure);
+        }
+        throw new AssertionError("the test passed; remove @ExpectedFailure and the known issue in README.md");
+    }
+}
