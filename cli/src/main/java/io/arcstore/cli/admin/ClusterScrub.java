@@ -72,18 +72,19 @@ final class ClusterScrub {
 
     Report runScrub(boolean acceptsLoss) throws InterruptedException {
         ClusterStatus initial = client.getStatus();
-        runOnEachNode(initial, this::verifyFiles);
+        verifyNodes(initial);
         Set<Long> emptiedArcIds = new TreeSet<>();
         long progress = -1;
         long deadlineNanos = 0;
+        ClusterStatus status = initial;
         while (true) {
-            runOnEachNode(initial, this::repairDamage);
+            runOnReachableNodes(status, this::repairDamage);
             if (acceptsLoss) {
                 emptiedArcIds.addAll(salvageArcs(initial));
             }
             ClusterStatus before = client.getStatus();
-            runOnEachNode(before, nodeId -> compareLedArcs(before, nodeId));
-            ClusterStatus status = client.getStatus();
+            runOnReachableNodes(before, nodeId -> compareLedArcs(before, nodeId));
+            status = client.getStatus();
             long repairedCount = countRepairedDocuments(initial, status);
             if (repairedCount + equalArcIds.size() + emptiedArcIds.size() > progress) {
                 progress = repairedCount + equalArcIds.size() + emptiedArcIds.size();
@@ -110,26 +111,45 @@ final class ClusterScrub {
         }
     }
 
-    /** Verifies and repairs the files of the reachable nodes, before any of them becomes the only copy of an arc. */
+    /**
+     * Verifies and repairs the files of all nodes, before any of them becomes the only copy of an arc. A node that is down can
+     * return in time to keep its replicas, so only one that is leaving needs no verification.
+     */
     void requireReadableFiles() {
-        runOnEachNode(client.getStatus(), nodeId -> {
-            verifyFiles(nodeId);
-            repairDamage(nodeId);
+        ClusterStatus initial = client.getStatus();
+        verifyNodes(initial);
+        Set<String> repairedNodeIds = ConcurrentHashMap.newKeySet();
+        runOnReachableNodes(initial, nodeId -> {
+            if (repairDamage(nodeId) instanceof Response.Done) {
+                repairedNodeIds.add(nodeId);
+            }
         });
         for (NodeReport node : client.getStatus().nodes()) {
             String nodeId = node.member().id();
-            if (node.isReachable()
-                    && (problemsByNodeId.containsKey(nodeId) || StatusSummary.countDamagedReplicas(node) > 0)) {
+            boolean isVerified =
+                    node.isReachable() && repairedNodeIds.contains(nodeId) && !problemsByNodeId.containsKey(nodeId);
+            if (StatusSummary.countDamagedReplicas(node) > 0
+                    || !(isVerified || node.member().isLeaving())) {
                 throw new ArcstoreException(
                         ErrorCode.UNAVAILABLE,
-                        "node " + nodeId
-                                + " has damaged or unverified files, so the other copies must stay; run 'arcstore cluster scrub'");
+                        "node " + nodeId + " has damaged or unverified files, so the other copies must stay; "
+                                + (node.isReachable()
+                                        ? "run 'arcstore cluster scrub'"
+                                        : "it is unreachable, so start, replace or remove it first"));
             }
         }
     }
 
-    private void repairDamage(String nodeId) {
-        callStep(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ false));
+    private Response repairDamage(String nodeId) {
+        return callStep(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ false));
+    }
+
+    private void verifyNodes(ClusterStatus status) {
+        status.nodes().stream()
+                .filter(node -> !node.isReachable())
+                .map(node -> node.member().id())
+                .forEach(nodeId -> problemsByNodeId.put(nodeId, "the files of node " + nodeId + ": it is unreachable"));
+        runOnReachableNodes(status, this::verifyFiles);
     }
 
     private void verifyFiles(String nodeId) {
@@ -235,8 +255,9 @@ final class ClusterScrub {
         }
     }
 
-    private static void runOnEachNode(ClusterStatus status, Consumer<String> task) {
+    private static void runOnReachableNodes(ClusterStatus status, Consumer<String> task) {
         status.nodes().stream()
+                .filter(NodeReport::isReachable)
                 .map(node -> CompletableFuture.runAsync(
                         () -> task.accept(node.member().id()), Thread::startVirtualThread))
                 .toList()

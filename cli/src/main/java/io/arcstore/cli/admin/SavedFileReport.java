@@ -2,46 +2,66 @@ package io.arcstore.cli.admin;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.NodeReport;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.SavedFile;
 import io.arcstore.model.json.JsonWriter;
 import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** The files in which the nodes have saved what overrides dropped. */
-record SavedFileReport(List<NodeFile> files) {
+/** The files in which the nodes have saved what overrides dropped, and the nodes that have not listed theirs. */
+record SavedFileReport(List<NodeFile> files, List<String> unlistedNodeIds) {
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
 
     record NodeFile(String nodeId, SavedFile file) {}
 
-    /** Asks every reachable node. One of an earlier release saves nothing. */
+    SavedFileReport(List<NodeFile> files) {
+        this(files, List.of());
+    }
+
+    /** Asks every reachable node. One of an earlier release saves nothing, and refuses with INVALID_REQUEST. */
     static SavedFileReport collectFiles(ArcstoreClient client) {
         List<NodeFile> files = new ArrayList<>();
+        List<String> unlistedNodeIds = new ArrayList<>();
         for (NodeReport node : client.getStatus().nodes()) {
             String nodeId = node.member().id();
-            if (node.isReachable()
-                    && client.callNode(nodeId, new ScrubRequest.ListSavedFiles(), CALL_TIMEOUT)
-                            instanceof RepairResponse.SavedFileList list) {
+            Response response = node.isReachable()
+                    ? client.callNode(nodeId, new ScrubRequest.ListSavedFiles(), CALL_TIMEOUT)
+                    : null;
+            if (response instanceof RepairResponse.SavedFileList list) {
                 list.files().forEach(file -> files.add(new NodeFile(nodeId, file)));
+            } else if (!(response instanceof Response.ErrorResponse error
+                    && error.code() == ErrorCode.INVALID_REQUEST)) {
+                unlistedNodeIds.add(nodeId);
             }
         }
-        return new SavedFileReport(files);
+        return new SavedFileReport(files, unlistedNodeIds);
     }
 
     JsonWriter addFields(JsonWriter json) {
-        return json.addObjects(
-                "saved_files",
-                files,
-                saved -> json.addString("node", saved.nodeId())
-                        .addString("path", saved.file().path())
-                        .addLong("record_count", saved.file().recordCount()));
+        return json.addStrings("nodes_with_unlisted_files", unlistedNodeIds)
+                .addObjects(
+                        "saved_files",
+                        files,
+                        saved -> json.addString("node", saved.nodeId())
+                                .addString("path", saved.file().path())
+                                .addLong("record_count", saved.file().recordCount()));
     }
 
-    /** Returns lines that each start with a line break, or nothing without files. */
+    /** Returns lines that each start with a line break, or nothing if no node can have a file. */
     String formatLines() {
+        return formatFiles()
+                + (unlistedNodeIds.isEmpty()
+                        ? ""
+                        : "\nThese nodes have not listed their saved files, so check saved/ in their data directories: "
+                                + String.join(", ", unlistedNodeIds));
+    }
+
+    private String formatFiles() {
         if (files.isEmpty()) {
             return "";
         }

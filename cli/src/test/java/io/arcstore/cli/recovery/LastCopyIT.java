@@ -176,9 +176,12 @@ class LastCopyIT {
         }
     }
 
+    /** All nodes end first, since one that keeps running can take a checkpoint, after which it has nothing to replay. */
     private void crashAndDamageNodes(TestCluster cluster) throws IOException {
         for (String nodeId : NODE_IDS) {
             cluster.signalNode(nodeId, "KILL");
+        }
+        for (String nodeId : NODE_IDS) {
             damageOrder(cluster, nodeId);
         }
         startNodes(cluster);

@@ -55,6 +55,15 @@ final class ReplicaComparison {
     /** {@code leader} must be able to propose. {@code callback} gets a {@link RepairResponse.Comparison} or a refusal. */
     static void startComparison(
             NodeContext context, ArcReplica leader, long bytesPerSecond, Consumer<Response> callback) {
+        for (String ownerId :
+                Objects.requireNonNull(leader.findMachine()).getArc().owners()) {
+            if (!ownerId.equals(context.nodeId())
+                    && !context.peers().getState(ownerId).isReachable()) {
+                callback.accept(
+                        Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "its owner " + ownerId + " is unreachable"));
+                return;
+            }
+        }
         AtomicBoolean isPending = new AtomicBoolean(true);
         // A damaged leader can send no snapshot, so it may keep its term without a follower that could commit the
         // entry.

@@ -18,15 +18,17 @@ import java.util.function.Consumer;
 final class Scrubber {
     private static final long BACKGROUND_BYTES_PER_SECOND = 8 << 20;
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
-    private static final long VERIFICATION_INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
-    private static final long COMPARISON_INTERVAL_MILLIS = TimeUnit.DAYS.toMillis(7);
+
+    // Each interval and the duration of its check add up to at most a day.
+    private static final long VERIFICATION_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(12);
+    private static final long COMPARISON_INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(20);
 
     /** The pause after a comparison that an owner could not take part in. */
     private static final long COMPARISON_RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    /** The lowest rate of the daily verification on a node that serves pages. */
+    /** The lowest rate of the background verification on a node that serves pages. */
     private static final long MIN_BUSY_VERIFICATION_BYTES_PER_SECOND = 1 << 20;
-    /** Half of {@link #VERIFICATION_INTERVAL_NANOS}, which leaves time for a slow disk. */
+
     private static final long MAX_VERIFICATION_SECONDS = TimeUnit.HOURS.toSeconds(12);
 
     /** The limit of a requested scrub on a busy node. */
@@ -70,7 +72,7 @@ final class Scrubber {
         }
     }
 
-    /** Returns the bytes per second of a daily verification of {@code storedBytes} of documents. */
+    /** Returns the bytes per second of a background verification of {@code storedBytes} of documents. */
     static long computeVerificationRate(long storedBytes, boolean isBusy) {
         return Math.max(
                 Math.ceilDiv(storedBytes, MAX_VERIFICATION_SECONDS),

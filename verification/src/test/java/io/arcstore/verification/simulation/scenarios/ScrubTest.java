@@ -3,6 +3,7 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.StoredDocument;
 import io.arcstore.protocol.RepairResponse;
@@ -45,9 +46,30 @@ class ScrubTest extends DamageScenario {
                 () -> !getStore("n2").isDamaged());
 
         overwriteOrder("n3", 5, "0");
-        getLoop("n1").jumpClock(0, TimeUnit.DAYS.toMillis(7));
+        getLoop("n1").jumpClock(0, TimeUnit.HOURS.toMillis(20));
 
         cluster.waitUntil("the comparison finds the divergence", () -> getCounter("n3", "repaired_documents") > 0);
+    }
+
+    @Test
+    void comparisonDoesNotWaitForAPausedOwner() {
+        enableUntilHealed(cluster.getNode("n3")::setPaused);
+        cluster.runFor(5 * SECOND);
+        long startNanos = getNanos();
+
+        assertThatThrownBy(this::compareReplicas).hasMessageContaining("n3");
+
+        assertThat(getNanos() - startNanos).isLessThan(SECOND);
+    }
+
+    /** A verification can take 12 hours, so only this schedule finds all damage within a day. */
+    @Test
+    void filesAreVerifiedAgainAfterTwelveHours() {
+        cluster.waitUntil("the first verification ends", () -> getCounter("n4", "file_verifications") == 1);
+
+        getLoop("n4").jumpClock(TimeUnit.HOURS.toNanos(12), 0);
+
+        cluster.waitUntil("the second verification ends", () -> getCounter("n4", "file_verifications") == 2);
     }
 
     @Test

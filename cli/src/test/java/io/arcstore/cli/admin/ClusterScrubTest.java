@@ -1,0 +1,108 @@
+package io.arcstore.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.NodeReport;
+import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
+import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.protocol.RepairResponse;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScrubRequest;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that does not answer counts neither as verified nor as a node without saved files. */
+class ClusterScrubTest {
+    private static final String FAULTY_ID = "n3";
+    private static final List<Member> MEMBERS = Stream.of("n1", "n2", FAULTY_ID)
+            .map(nodeId -> new Member(nodeId, nodeId + ":1", "z1", nodeId, 1, false))
+            .toList();
+
+    private final List<Object> faultyNodeRequests = new CopyOnWriteArrayList<>();
+    private final ArcstoreClient client = (ArcstoreClient) Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {ArcstoreClient.class}, this::answerCall);
+    private boolean isFaultyNodeReachable = true;
+    private Class<?> failingRequestType = Void.class;
+
+    @Test
+    void verifiedNodesAllowASingleCopy() {
+        assertThatCode(new ClusterScrub(client)::requireReadableFiles).doesNotThrowAnyException();
+    }
+
+    @Test
+    void unreachableNodePreventsASingleCopyAndGetsNoRequest() {
+        isFaultyNodeReachable = false;
+        failingRequestType = ScrubRequest.class;
+
+        assertThatThrownBy(new ClusterScrub(client)::requireReadableFiles).hasMessageContaining("node n3");
+        assertThat(faultyNodeRequests).isEmpty();
+    }
+
+    /** A node that has restarted reports its damaged replicas only after a repair pass. */
+    @ParameterizedTest
+    @ValueSource(classes = {ScrubRequest.VerifyFiles.class, ScrubRequest.RepairDamage.class})
+    void failedStepPreventsASingleCopy(Class<?> requestType) {
+        failingRequestType = requestType;
+
+        assertThatThrownBy(new ClusterScrub(client)::requireReadableFiles).hasMessageContaining("node n3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportOfSavedFilesNamesANodeThatHasNotListedItsFiles(boolean isReachable) {
+        isFaultyNodeReachable = isReachable;
+        failingRequestType = ScrubRequest.class;
+
+        assertThat(SavedFileReport.collectFiles(client).formatLines())
+                .contains(FAULTY_ID)
+                .doesNotContain("n2");
+    }
+
+    private Object answerCall(Object proxy, Method method, Object[] arguments) throws Throwable {
+        return switch (method.getName()) {
+            case "getStatus" ->
+                new ClusterStatus(
+                        Topology.create(InitialPlacement.create("test", ClusterSettings.DEFAULT, MEMBERS)),
+                        MEMBERS.stream().map(this::createReport).toList());
+            case "callNodeAsync" -> CompletableFuture.completedFuture(answerRequest(arguments[0], arguments[1]));
+            default -> InvocationHandler.invokeDefault(proxy, method, arguments);
+        };
+    }
+
+    private NodeReport createReport(Member member) {
+        return new NodeReport(
+                member,
+                isFaultyNodeReachable || !member.id().equals(FAULTY_ID)
+                        ? new Response.NodeStatus(member.id(), "test", 1, 0, List.of(), List.of(), null, 0, null, null)
+                        : null);
+    }
+
+    private Response answerRequest(Object nodeId, Object request) {
+        if (nodeId.equals(FAULTY_ID)) {
+            faultyNodeRequests.add(request);
+            if (failingRequestType.isInstance(request)) {
+                return Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "the connection was reset");
+            }
+        }
+        return switch (request) {
+            case ScrubRequest.VerifyFiles _ -> new RepairResponse.FileVerification(0);
+            case ScrubRequest.ListSavedFiles _ -> new RepairResponse.SavedFileList(List.of());
+            default -> new Response.Done();
+        };
+    }
+}
