@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class EmptyIntervalTracker {
     static final int DELETIONS_PER_PROBE = 64;
 
-    private static final int MAX_TRACKED_ROOTS = 256;
+    static final int MAX_TRACKED_ROOTS = 256;
 
     // Both are in order of the last update.
     private final SequencedMap<RootKey, DeletionRun> runs = new LinkedHashMap<>();
@@ -88,7 +88,11 @@ final class EmptyIntervalTracker {
         }
         rootsToProbe.clear();
         evictOldest(runs);
-        evictOldest(emptyIntervals);
+        if (emptyIntervals.size() > MAX_TRACKED_ROOTS) {
+            // No put removes an evicted interval, so the next snapshot must not have it.
+            immutableCopy = null;
+            evictOldest(emptyIntervals);
+        }
     }
 
     private static List<Interval> findEmptyEnds(StoreView view, KeyRange range) {

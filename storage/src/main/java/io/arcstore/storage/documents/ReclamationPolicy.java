@@ -19,10 +19,10 @@ import java.util.function.ToLongFunction;
 final class ReclamationPolicy {
     static final int MIN_RUN_DELETIONS = 4096;
 
-    private static final int MAX_TRACKED_RUNS = 1024;
+    static final int MAX_TRACKED_RUNS = 1024;
 
     /** Further ranges are left to the compactions of RocksDB. */
-    private static final int MAX_DUE_RANGES = 4096;
+    static final int MAX_DUE_RANGES = 4096;
 
     /** A range is due once it has at most this many bytes per deleted byte. */
     private static final int MAX_BYTES_PER_DELETED_BYTE = 4;

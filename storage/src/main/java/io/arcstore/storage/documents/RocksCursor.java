@@ -24,8 +24,10 @@ final class RocksCursor implements DocumentCursor {
     /** A step over more deleted or overwritten entries than this is reported. */
     static final int MAX_UNREPORTED_TOMBSTONES = 128;
 
+    static final int BUFFER_BYTES = 16 << 10;
+
     /** Receives every key, and each value that fits, which saves two allocations per document. */
-    private static final ThreadLocal<byte[]> BUFFER = ThreadLocal.withInitial(() -> new byte[16 << 10]);
+    private static final ThreadLocal<byte[]> BUFFER = ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
 
     private final int keyPrefix;
     private final Interval interval;

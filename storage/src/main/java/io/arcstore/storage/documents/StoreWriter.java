@@ -19,7 +19,7 @@ import org.rocksdb.WriteBatch;
  * the holder of the write lock: a task of the writer thread or, between two of those, a salvage.
  */
 final class StoreWriter implements AutoCloseable {
-    private static final int LARGE_DOCUMENT_BYTES = 512 << 10;
+    static final int LARGE_DOCUMENT_BYTES = 512 << 10;
 
     private final RocksDatabase database;
     private final SizeReader sizeReader;

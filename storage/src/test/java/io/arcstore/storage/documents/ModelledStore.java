@@ -150,6 +150,11 @@ public final class ModelledStore extends StoreContract<RocksDocumentStore> imple
         expectedMetadata.put(HexFormat.of().formatHex(key), value);
         List<StoreOperation> batch = new ArrayList<>(changes);
         batch.add(new StoreOperation.PutMetadata(key, HexFormat.of().parseHex(value)));
+        writeBatch(batch);
+    }
+
+    /** Bypasses the model. */
+    void writeBatch(List<StoreOperation> batch) {
         awaitCallback(callback -> store.write(batch, callback));
     }
 
@@ -172,10 +177,15 @@ public final class ModelledStore extends StoreContract<RocksDocumentStore> imple
         Position end = documents.getLast().position().getSuccessor();
         writeChanges(List.of(new DeleteInterval(
                 keyPrefix, keyPrefix, new Interval(documents.getFirst().position(), end))));
+        puts.forEach(models.get(keyPrefix)::applyOperation);
+        commitImport(keyPrefix, documents);
+    }
+
+    /** Bypasses the model. */
+    void commitImport(int keyPrefix, List<StoredDocument> documents) {
         DocumentImport documentImport = store.startImport(keyPrefix, keyPrefix);
         awaitCallback(callback -> documentImport.append(documents, true, callback));
         documentImport.commit();
-        puts.forEach(models.get(keyPrefix)::applyOperation);
         writeChanges(List.of());
     }
 
@@ -292,7 +302,7 @@ public final class ModelledStore extends StoreContract<RocksDocumentStore> imple
                 .values();
     }
 
-    private <T> T readView(Function<StoreView, T> task) {
+    <T> T readView(Function<StoreView, T> task) {
         return awaitResult(callback -> store.read(task, callback));
     }
 }

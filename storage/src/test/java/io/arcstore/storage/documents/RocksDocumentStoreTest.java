@@ -198,6 +198,23 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
                 .containsExactly(0L, 500L, 1001L);
     }
 
+    @Test
+    void scanFindsAPutIntoAnEmptyIntervalThatARangeDeletionHasEvicted() {
+        int lastRoot = EmptyIntervalTracker.MAX_TRACKED_ROOTS;
+        for (int root = 0; root <= lastRoot; root++) {
+            int childCount = root < lastRoot
+                    ? EmptyIntervalTracker.DELETIONS_PER_PROBE
+                    : BatchTranslator.MAX_POINT_DELETES_PER_INTERVAL + 1;
+            writeBatch(createPuts(root, 0, childCount));
+            writeBatch(List.of(new DeleteInterval(ARC_ID, 0, Interval.ofSubtree(encodeRoot(root)))));
+        }
+
+        writeBatch(List.of(createPut(0, 7, 777)));
+
+        assertThat(scanVersions(store, 0, Interval.ofSubtree(encodeRoot(0)), false))
+                .containsExactly(777L);
+    }
+
     /** Leaves the children 0 and {@code deletedCount + 1}. */
     private void writeAndDeleteInnerChildren(int deletedCount, boolean isDescending) {
         writeBatch(List.of(new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO)));
