@@ -18,6 +18,9 @@ public record Position(byte[] bytes) implements Comparable<Position> {
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     public static final int HASH_BYTES = Long.BYTES;
+    /** Exceeds the encoding of any coordinate, which adds two bytes to a segment, and any boundary next to one. */
+    public static final int MAX_BYTES = HASH_BYTES + Limits.MAX_COORDINATE_BYTES + 2 * Limits.MAX_COORDINATE_SEGMENTS;
+
     /** The inclusive lower bound of all document positions. */
     public static final Position MIN = fromHash(0);
     /** The exclusive upper bound of all document positions. */

@@ -40,7 +40,9 @@ final class CursorCodec {
         } catch (IllegalArgumentException malformed) {
             throw createError();
         }
-        if (bytes.length < OVERHEAD_BYTES + minPayloadBytes || bytes[0] != FORMAT_VERSION) {
+        if (bytes.length < OVERHEAD_BYTES + minPayloadBytes
+                || bytes.length > OVERHEAD_BYTES + Position.MAX_BYTES
+                || bytes[0] != FORMAT_VERSION) {
             throw createError();
         }
         int checksumOffset = bytes.length - Integer.BYTES;

@@ -82,7 +82,11 @@ record IntervalCapture(
             BackupRequest request = minVersion > 0
                     ? new BackupRequest.AdvanceArcVersion(arc.id(), arc.extent(), minVersion)
                     : new CaptureArc(
-                            arc.id(), arc.extent(), snapshotId, commitPauseNanos, isRetained && commitPauseNanos == 0);
+                            arc.id(),
+                            arc.extent(),
+                            getSnapshotId(arc),
+                            commitPauseNanos,
+                            isRetained && commitPauseNanos == 0);
             callArc(arc, request, target, reply -> {
                 replies.put(arc.id(), reply);
                 if (replies.size() == arcs.size()) {
@@ -121,10 +125,18 @@ record IntervalCapture(
         onCaptured.accept(replies.stream().map(this::toCapturedArc).toList());
     }
 
+    /** A node reuses its snapshot for the same id and version. A split changes the extent but not the version, so it changes the id. */
+    private long getSnapshotId(Arc arc) {
+        return snapshotId + (arc.splitEpoch() << Integer.SIZE);
+    }
+
     private CapturedArc toCapturedArc(ArcReply reply) {
         Response.PartitionResult result = (Response.PartitionResult) reply.response();
         return new CapturedArc(
-                reply.arc(), snapshotId, result.lastVersion(), result.nodes().get(0));
+                reply.arc(),
+                getSnapshotId(reply.arc()),
+                result.lastVersion(),
+                result.nodes().get(0));
     }
 
     private static List<Long> listVersions(List<CapturedArc> arcs) {

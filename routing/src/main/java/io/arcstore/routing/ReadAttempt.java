@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The partitions of a step are read in parallel, each with an equal share of the unused reservation. With
  * {@link #SEQUENTIAL_BYTES} they are read one at a time instead, and the documents beyond the reply are discarded after each,
- * so the memory does not depend on the number of partitions or scans.
+ * so the memory does not depend on the number of partitions or scans. A scan then starts only when the earlier ones are complete, because
+ * until then a further partition can replace their documents with smaller ones, and the bytes that remain for it are unknown.
  */
 public final class ReadAttempt {
     /** One full reply, and the answer of one more partition. */
@@ -73,19 +74,26 @@ public final class ReadAttempt {
     }
 
     private void readNextPartitions() {
+        boolean isSequential = reservedBytes == SEQUENTIAL_BYTES;
+        long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
         Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
         for (ScanMerger merger : mergers) {
+            long mergerBytes = isSequential ? merger.trimDocuments(remainingBytes) : 0;
             for (Arc partition : takePartitionsToScan(merger)) {
                 readers.computeIfAbsent(partition, ignored -> new ArrayList<>()).add(merger);
             }
+            if (isSequential && !readers.isEmpty()) {
+                break;
+            }
+            remainingBytes -= mergerBytes;
         }
         isSinglePartition &= !hasSkippedSeal && lastVersions.size() + readers.size() == 1;
         if (readers.isEmpty() && isSinglePartition) {
             sendResult();
         } else if (readers.isEmpty()) {
             startValidation();
-        } else if (reservedBytes == SEQUENTIAL_BYTES) {
-            readSequentially(readers.entrySet().iterator());
+        } else if (isSequential) {
+            readSequentially(readers.entrySet().iterator(), remainingBytes);
         } else {
             long shareBytes = Math.max(0, reservedBytes - receivedBytes) / readers.size();
             readInParallel(readers, new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), shareBytes));
@@ -104,26 +112,18 @@ public final class ReadAttempt {
         }
     }
 
-    private void readSequentially(Iterator<Map.Entry<Arc, List<ScanMerger>>> readers) {
+    /** All {@code readers} are of one scan, whose result stops after {@code remainingBytes}. */
+    private void readSequentially(Iterator<Map.Entry<Arc, List<ScanMerger>>> readers, long remainingBytes) {
         while (readers.hasNext()) {
             Map.Entry<Arc, List<ScanMerger>> next = readers.next();
             Arc partition = next.getKey();
-            long stopBytes = 0;
-            List<ScanMerger> partitionMergers = new ArrayList<>();
-            long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
-            for (ScanMerger merger : mergers) {
-                long mergerBytes = merger.trimDocuments(remainingBytes);
-                if (next.getValue().contains(merger) && !merger.endsBefore(partition)) {
-                    partitionMergers.add(merger);
-                    stopBytes = Math.max(stopBytes, remainingBytes - merger.sumBytesBefore(partition));
-                }
-                remainingBytes -= mergerBytes;
-            }
-            if (!partitionMergers.isEmpty()) {
+            ScanMerger merger = next.getValue().get(0);
+            merger.trimDocuments(remainingBytes);
+            if (!merger.endsBefore(partition)) {
                 scanPartitions(
-                        Map.of(partition, partitionMergers),
-                        ScanLimit.stopAfter(stopBytes),
-                        () -> readSequentially(readers));
+                        Map.ofEntries(next),
+                        ScanLimit.stopAfter(Math.max(0, remainingBytes - merger.sumBytesBefore(partition))),
+                        () -> readSequentially(readers, remainingBytes));
                 return;
             }
         }

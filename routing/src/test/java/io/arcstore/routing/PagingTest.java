@@ -100,6 +100,15 @@ class PagingTest {
     }
 
     @Test
+    void cursorLongerThanAnyPositionIsRefused() {
+        String cursor =
+                CursorCodec.encode(CursorCodec.Kind.ASCENDING, RouterFixture.encodePosition(ORDERS), new byte[2000]);
+
+        assertThat(fixture.startRead(ORDERS, Subring.of("").withCursor(cursor)).getErrorCode())
+                .isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
     void descendantsAboveTheRootAreNotLocal() {
         assertThat(fixture.startRead("sellers").getErrorCode()).isEqualTo(ErrorCode.NOT_LOCAL);
     }

@@ -6,17 +6,21 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
+import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Stripe;
+import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -101,6 +105,100 @@ class ScanMergerTest {
                     .isEqualTo(
                             runScan(scan, documents.stream(), actual.documents().size()));
         }
+    }
+
+    @Test
+    void largeReadOfSeveralScansEqualsTheUnsplitResult() {
+        byte[] largeJson = new byte[Limits.MAX_DOCUMENT_BYTES - 1000];
+        for (int seed = 0; seed < 3000; seed++) {
+            Random random = new Random(seed);
+            List<StoredDocument> documents = createOrders(random.ints(60, 0, 100)).stream()
+                    .map(order -> random.nextInt(4) == 0 ? new StoredDocument(order.position(), 1, largeJson) : order)
+                    .toList();
+            List<Scan> scans = Stream.generate(() -> new Scan(
+                            new Interval(encodeOrder(random.nextInt(70)), encodeOrder(random.nextInt(70, 101))),
+                            random.nextBoolean(),
+                            random.nextInt(12),
+                            32))
+                    .limit(3)
+                    .toList();
+            LargeRead read = new LargeRead(documents, new ArrayList<>());
+
+            new ReadAttempt(read, ReadAttempt.SEQUENTIAL_BYTES, read).start(scans, createPartitions(), false);
+
+            assertThat(describeResults(read.results()))
+                    .as("seed %d", seed)
+                    .isEqualTo(describeResults(runScans(scans, documents, ScanLimit.FULL_REPLY)));
+        }
+    }
+
+    /** Serves an attempt from {@code documents}, and collects its {@code results}. */
+    private record LargeRead(List<StoredDocument> documents, List<ScanResult> results)
+            implements PartitionAccess, ReadAttempt.Listener {
+        @Override
+        public void scanPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
+            List<StoredDocument> held = documents.stream()
+                    .filter(document -> partition.extent().contains(document.position()))
+                    .toList();
+            callback.accept(new Response.PartitionResult(1, List.of(), runScans(scans, held, limit), null));
+        }
+
+        @Override
+        public void readPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
+            scanPartition(partition, scans, limit, callback);
+        }
+
+        @Override
+        public void readVersion(Arc partition, Consumer<Response> callback) {
+            scanPartition(partition, List.of(), ScanLimit.FULL_REPLY, callback);
+        }
+
+        @Override
+        public boolean wasEmpty(PartitionInterval key) {
+            return false;
+        }
+
+        @Override
+        public void recordScan(Arc partition, PartitionInterval key, boolean isEmpty) {}
+
+        @Override
+        public void onSnapshot(List<ScanResult> snapshot, List<String> nodes) {
+            results.addAll(snapshot);
+        }
+
+        @Override
+        public void onConflict() {
+            throw new AssertionError("the read conflicts without a write");
+        }
+
+        @Override
+        public void onRefusal(Response.ErrorResponse errorResponse) {
+            throw new AssertionError(errorResponse);
+        }
+    }
+
+    private static List<ScanResult> runScans(List<Scan> scans, List<StoredDocument> documents, ScanLimit limit) {
+        List<ScanResult> results = new ArrayList<>();
+        long remainingBytes = limit.stopBytes();
+        for (Scan scan : scans) {
+            List<StoredDocument> selected =
+                    runScan(scan, documents.stream(), Integer.MAX_VALUE).documents();
+            int count = 0;
+            while (count < selected.size() && remainingBytes > 0) {
+                remainingBytes -= ScanLimit.getReplyBytes(selected.get(count++));
+            }
+            results.add(runScan(scan, documents.stream(), count));
+        }
+        return results;
+    }
+
+    private static List<String> describeResults(List<ScanResult> results) {
+        return results.stream()
+                .map(result -> result.documents().stream()
+                                .map(document -> PositionCodec.decodeLastSegment(document.position()))
+                                .toList()
+                        + (result.hasMore() ? " and more" : ""))
+                .toList();
     }
 
     private static List<Arc> readPartitions(

@@ -11,7 +11,6 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
-import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Response;
@@ -134,18 +133,11 @@ final class TransactionCoordinator {
                 return new PartitionRequest.PrepareParticipant(
                         participant.id(), participant.extent(), transaction.id(), List.of());
             }
-            // The mutations of other participants become a placeholder that the participant skips, so that indexes
-            // agree.
-            Mutation placeholder =
-                    new Mutation(Mutation.Kind.CHECK, transaction.id().root(), new byte[0], Mutation.ANY_VERSION);
-            List<List<Mutation>> writes = transaction.getMutations().stream()
-                    .map(mutations -> mutations.stream()
-                            .map(mutation ->
-                                    participant.extent().overlaps(mutation.getInterval()) ? mutation : placeholder)
-                            .toList())
-                    .toList();
             return new PartitionRequest.PrepareParticipant(
-                    participant.id(), participant.extent(), transaction.id(), writes);
+                    participant.id(),
+                    participant.extent(),
+                    transaction.id(),
+                    ParticipantWrites.selectWrites(transaction.getMutations(), participant.extent()));
         }
 
         private void onResponses(List<Response> responses) {

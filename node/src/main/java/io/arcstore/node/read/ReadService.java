@@ -74,7 +74,9 @@ public final class ReadService {
         if (!isValid(read)) {
             responder.accept(Response.ErrorResponse.of(
                     ErrorCode.INVALID_REQUEST,
-                    "a read has at most " + MAX_SCANS + " scans, with non-negative limits, inside its root"));
+                    "a read has at most " + MAX_SCANS
+                            + " scans inside its root, with non-negative limits and positions of at most "
+                            + Position.MAX_BYTES + " bytes"));
             return;
         }
         ArcReplica replica = replicas.find(read.arcId());
@@ -99,13 +101,22 @@ public final class ReadService {
             Interval interval = scan.interval();
             if (scan.limit() < 0
                     || scan.maxSegmentCount() < 1
+                    || isTooLong(interval.start())
+                    || isTooLong(interval.end())
                     || (root != null
                             && !(interval.start().startsWith(root)
                                     && interval.end().startsWith(root)))) {
                 return false;
             }
         }
-        return read.arcId() != Arc.CONTROLLER_ID && read.scans().size() <= MAX_SCANS;
+        return read.arcId() != Arc.CONTROLLER_ID
+                && read.scans().size() <= MAX_SCANS
+                && (root == null || !isTooLong(root));
+    }
+
+    /** A coordinator caches the bounds of a scan, and a partition stores them as a seal. */
+    private static boolean isTooLong(Position position) {
+        return position.bytes().length > Position.MAX_BYTES;
     }
 
     private final class PendingRead extends ReadBarrier implements BoundedScan.Caller {

@@ -21,6 +21,9 @@ final class TransactionGroups {
     /** Only a single write may be larger. The limit keeps the time for which the partitions are locked short. */
     private static final long MAX_GROUP_BYTES = 1 << 20;
 
+    /** Each participant can get a placeholder for every mutation of the group. */
+    private static final int MAX_GROUP_MUTATIONS = 2048;
+
     private final Scheduler scheduler;
     private final Map<ArcReplica, Group> groups = new HashMap<>();
 
@@ -95,11 +98,14 @@ final class TransactionGroups {
         int maxCount =
                 Math.min(candidates.size(), MAX_GROUP_WRITES >> Math.min(first.getProposalCount(), Integer.SIZE - 1));
         long byteCount = Mutation.countBytes(first.getWrite().mutations());
+        int mutationCount = first.getWrite().mutations().size();
         int count = 1;
         for (; count < maxCount; count++) {
             Request.Write write = candidates.get(count).getWrite();
             byteCount += Mutation.countBytes(write.mutations());
+            mutationCount += write.mutations().size();
             if (byteCount > MAX_GROUP_BYTES
+                    || mutationCount > MAX_GROUP_MUTATIONS
                     || !write.root().equals(first.getWrite().root())) {
                 break;
             }

@@ -19,6 +19,7 @@ import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.Environment;
+import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,6 +62,33 @@ class BackupCaptureTest {
                     .doesNotContainNull()
                     .hasSize(1);
         }
+    }
+
+    @Test
+    void splitBetweenTwoAttemptsDiscardsTheEarlierSnapshot() {
+        startCluster(1);
+        String movedOrder = ROOT + "/c/2";
+        String archivedOrder = ROOT + "/a/2";
+        client.put(movedOrder, "1").awaitValue();
+        long firstArcId = cluster.getInspector().getArc(archivedOrder).id();
+        MessageHold firstSnapshot = cluster.getNetwork()
+                .holdMessages(envelope -> envelope.message() instanceof BackupRequest.CaptureArc capture
+                        && capture.isRetained()
+                        && capture.arcId() == firstArcId);
+        client.setTimeout(60 * SECOND);
+        Reply<List<CapturedArc>> capture =
+                client.captureInterval(Interval.ofSubtree(cluster.getInspector().getPosition(ROOT)));
+        cluster.runFor(SECOND);
+        assertThat(firstSnapshot.getHeldMessages()).isNotEmpty();
+
+        cluster.getOperator().requestRangeSplit(movedOrder).awaitValue();
+        cluster.awaitHealthy();
+        cluster.createClient()
+                .write(List.of(Mutation.delete(movedOrder), Mutation.put(archivedOrder, "1")))
+                .awaitValue();
+        firstSnapshot.release();
+
+        assertThat(readValues(capture.awaitValue())).isEqualTo(Map.of(archivedOrder, 1));
     }
 
     @Test

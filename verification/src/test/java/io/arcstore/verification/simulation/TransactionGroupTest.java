@@ -4,6 +4,11 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Transactions;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.checks.ClusterChecker;
@@ -15,7 +20,9 @@ import io.arcstore.verification.simulation.environment.Environment;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +100,64 @@ class TransactionGroupTest {
 
         checker.checkDocuments(List.of(SELLER));
         checker.checkHistory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void preparesDoNotGrowWithPartitionsTimesCoordinates(boolean isRecursiveDelete) {
+        String orders = "sellers/" + "k".repeat(990) + "/orders";
+        SimulatedCluster cluster = SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(3, 1));
+        cluster.getOperator().requestStripeSplit(orders, 16).awaitValue();
+        cluster.awaitHealthy();
+        List<Command> commands = recordCommands(cluster);
+
+        cluster.createClient()
+                .write(IntStream.range(0, 1000)
+                        .mapToObj(id -> isRecursiveDelete
+                                ? Mutation.deleteRecursive(orders)
+                                : Mutation.put(orders + "/" + id, "1").withIfAbsent())
+                        .toList())
+                .awaitValue();
+
+        Map<Extent, Long> prepareBytes = new HashMap<>();
+        for (Command command : commands) {
+            if (command instanceof Command.PrepareTransaction prepare) {
+                prepareBytes.put(prepare.extent(), Transactions.countBytes(prepare.writes()));
+            }
+        }
+        assertThat(prepareBytes.values()).hasSizeGreaterThanOrEqualTo(16).allMatch(byteCount -> byteCount < 150_000);
+    }
+
+    @Test
+    void groupHasABoundedNumberOfMutations() {
+        SimulatedCluster cluster = startSplitCluster(1);
+        SimulatedClient client = cluster.createClient();
+        List<Command> commands = recordCommands(cluster);
+        List<Mutation> batch = IntStream.range(0, 500)
+                .mapToObj(TransactionGroupTest::createOrder)
+                .toList();
+
+        IntStream.range(0, 12).mapToObj(_ -> client.write(batch)).toList().forEach(Reply::awaitValue);
+
+        assertThat(commands.stream()
+                        .mapToInt(command -> command instanceof Command.BeginTransaction begin
+                                ? begin.writes().size()
+                                : 0)
+                        .max())
+                .hasValue(4);
+    }
+
+    /** Returns a list that receives the command of each entry that a leader sends from now on. */
+    private static List<Command> recordCommands(SimulatedCluster cluster) {
+        List<Command> commands = new ArrayList<>();
+        cluster.getNetwork().addObserver(envelope -> {
+            if (envelope.message() instanceof PeerMessage.Consensus(long _, RaftMessage.Append append)) {
+                append.entries().stream()
+                        .filter(entry -> entry.command().length > 0)
+                        .forEach(entry -> commands.add(Command.CODEC.decode(entry.command())));
+            }
+        });
+        return commands;
     }
 
     private static SimulatedCluster startSplitCluster(long seed) {
