@@ -12,6 +12,7 @@ import io.arcstore.node.lifecycle.ReplicaLifecycle;
 import io.arcstore.node.lifecycle.RetainedRanges;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.ResultMemory;
 import io.arcstore.node.store.Keyspace;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.wal.Checkpointer;
@@ -31,6 +32,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -136,6 +138,14 @@ public final class ReplicaRegistry {
 
     public List<ArcReplica> getAll() {
         return List.copyOf(replicas.values());
+    }
+
+    public ResultMemory getResultMemory() {
+        return new ResultMemory(replicas.values().stream()
+                .map(ArcReplica::findMachine)
+                .filter(Objects::nonNull)
+                .map(ArcStateMachine::getResults)
+                .toList());
     }
 
     /** Returns the logical size of the documents of all replicas. */
@@ -321,7 +331,7 @@ public final class ReplicaRegistry {
                     childArc.arc().extent().getKeyPrefix(),
                     parentMachine.getKeyspace().cacheId());
             ArcStateMachine machine = new ArcStateMachine(context, childArc, keyspace);
-            machine.getResults().copyFrom(parentMachine.getResults());
+            machine.getResults().inheritFrom(parentMachine.getResults());
             machine.loadSeals(parentMachine.getSeals().restrictTo(childArc.arc().extent()));
             machine.register(estimate);
             SplitOrigin origin = new SplitOrigin(parent.getArcId(), getPosition(childArc));

@@ -33,10 +33,7 @@ public final class ResultEviction {
     }
 
     private void proposeEvictions() {
-        long resultCount = replicas.getAll().stream()
-                .map(ArcReplica::findMachine)
-                .mapToLong(machine -> machine == null ? 0 : machine.getResults().getRequestCount())
-                .sum();
+        long resultCount = replicas.getResultMemory().countRequestIds();
         // Above twice their budget, age no longer protects the results.
         int maxArcCount = context.options().maxDeduplicationEntries();
         long budgetCount = Math.max(context.options().memory().getWriteResultBytes() / RESULT_BYTES, maxArcCount);

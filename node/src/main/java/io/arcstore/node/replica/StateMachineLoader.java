@@ -5,11 +5,15 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.DeduplicationTable;
+import io.arcstore.node.state.ResultMemory;
 import io.arcstore.node.state.Seals;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.protocol.wire.Codec;
+import io.arcstore.storage.api.StoreOperation;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class StateMachineLoader {
     private final NodeContext context;
     private final Map<Long, ArcStateMachine> machines = new LinkedHashMap<>();
-    private @Nullable DeduplicationTable loadingResults;
-    private long availableBytes;
+    private final List<DeduplicationTable> loadedTables = new ArrayList<>();
+    private @Nullable ArcStateMachine loadingMachine;
 
     private StateMachineLoader(NodeContext context) {
         this.context = context;
-        this.availableBytes = context.options().memory().getWriteResultBytes();
     }
 
     /** Returns the state machines by arc id. */
@@ -53,25 +56,29 @@ final class StateMachineLoader {
         machines.put(state.arc().id(), machine);
     }
 
-    private void loadResults(byte[] chunk, long arcId) {
-        ArcStateMachine machine = machines.get(arcId);
-        if (machine != null) {
-            if (!machine.getResults().equals(loadingResults)) {
-                finishResults();
-                loadingResults = machine.getResults();
-            }
-            machine.getResults().load(chunk, true);
+    private void loadResults(byte[] key, byte[] chunk) {
+        ArcStateMachine machine = machines.get(MetadataKind.getArcId(key));
+        if (machine == null) {
+            // A split stores the results of its child arcs before their states.
+            context.store().add(new StoreOperation.DeleteMetadata(key), 0);
+            return;
         }
+        if (!machine.equals(loadingMachine)) {
+            finishResults();
+            loadingMachine = machine;
+        }
+        machine.getResults().load(chunk, true);
     }
 
     private void finishResults() {
-        if (loadingResults == null) {
-            return;
-        }
-        if (loadingResults.getByteCount() > availableBytes) {
-            loadingResults.spillTo(context.log()::mapTemporaryFile);
-        } else {
-            availableBytes -= loadingResults.getByteCount();
+        if (loadingMachine != null) {
+            new ResultMemory(loadedTables)
+                    .admitTable(
+                            loadingMachine.getResults(),
+                            loadingMachine.getState(),
+                            context.options().memory().getWriteResultBytes(),
+                            context.log()::mapTemporaryFile);
+            loadedTables.add(loadingMachine.getResults());
         }
     }
 }

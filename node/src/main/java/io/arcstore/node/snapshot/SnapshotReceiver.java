@@ -6,13 +6,18 @@ import io.arcstore.model.Position;
 import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.snapshot.SnapshotInstaller.Installation;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.DeduplicationTable;
 import io.arcstore.node.state.Integrity;
+import io.arcstore.node.state.ResultMemory;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +54,9 @@ public final class SnapshotReceiver {
     private final Map<Long, String> queuedSources = new LinkedHashMap<>();
 
     private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
+
+    /** The write results of the snapshots that are being received or installed. */
+    private final Map<Long, DeduplicationTable> pendingResultsByArcId = new LinkedHashMap<>();
 
     private static final class Transfer {
         final long id;
@@ -116,8 +124,7 @@ public final class SnapshotReceiver {
                 declineTransfer(transfer);
                 return;
             }
-            transfer.installation = installer.beginInstallation(
-                    transfer.replica, SnapshotHeader.decodeMachine(context, chunk.header()));
+            transfer.installation = installer.beginInstallation(transfer.replica, decodeMachine(chunk));
         }
         Installation installation = transfer.installation;
         // A source that has restarted, or has seen the first request twice, may be reading another snapshot.
@@ -137,6 +144,9 @@ public final class SnapshotReceiver {
 
     /** Repeats lost requests, and gives up on sources that do not answer. The leader then prompts a new transfer. */
     public void runTimeouts() {
+        pendingResultsByArcId
+                .keySet()
+                .removeIf(arcId -> !transfers.containsKey(arcId) && !installer.isInstalling(arcId));
         for (Transfer transfer : List.copyOf(transfers.values())) {
             if (transfer.isAwaitingChunk && context.getNanos() - transfer.requestNanos > RETRY_NANOS) {
                 if (++transfer.retryCount > MAX_RETRIES
@@ -147,6 +157,23 @@ public final class SnapshotReceiver {
                 }
             }
         }
+    }
+
+    /** The leader of the arc has admitted its results within its own budget, which says nothing about this node. */
+    private ArcStateMachine decodeMachine(SnapshotChunk firstChunk) {
+        ArcStateMachine machine = SnapshotHeader.decodeMachine(context, firstChunk.header());
+        List<DeduplicationTable> tables =
+                new ArrayList<>(replicas.getResultMemory().tables());
+        tables.addAll(pendingResultsByArcId.values());
+        MemoryBudget memory = context.options().memory();
+        new ResultMemory(tables)
+                .admitTable(
+                        machine.getResults(),
+                        machine.getState(),
+                        memory.getWriteResultBytes() + memory.getIdempotencyKeyBytes(),
+                        context.log()::mapTemporaryFile);
+        pendingResultsByArcId.put(firstChunk.arcId(), machine.getResults());
+        return machine;
     }
 
     private boolean admitGrowth(Transfer transfer, SnapshotChunk firstChunk) {

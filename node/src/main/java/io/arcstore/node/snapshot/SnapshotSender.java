@@ -105,6 +105,11 @@ public final class SnapshotSender {
             transfer = request.after() == null ? openTransfer(destination, request.transferId()) : null;
         }
         if (transfer != null && transfer.snapshot != null) {
+            if (request.after() != null) {
+                transfer.header = new byte[0];
+            } else if (transfer.header.length == 0) {
+                return; // The receiver already has the first chunk.
+            }
             transfer.lastRequestNanos = context.getNanos();
             sendChunk(peerId, request, transfer, transfer.snapshot);
         }
@@ -135,8 +140,16 @@ public final class SnapshotSender {
                         >= MAX_OPEN_TRANSFERS) {
             return null;
         }
-        Transfer transfer = new Transfer(
-                transferId, machine.getState(), context.store().openSnapshot(), SnapshotHeader.encodeMachine(machine));
+        byte[] header = SnapshotHeader.encodeMachine(machine);
+        long heldBytes = transfers.values().stream()
+                .mapToLong(open -> open.header.length)
+                .sum();
+        if (heldBytes > 0
+                && heldBytes + header.length > context.options().memory().bufferBytes()) {
+            return null;
+        }
+        Transfer transfer =
+                new Transfer(transferId, machine.getState(), context.store().openSnapshot(), header);
         transfers.put(destination, transfer);
         return transfer;
     }

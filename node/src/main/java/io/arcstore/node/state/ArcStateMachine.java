@@ -433,12 +433,17 @@ public final class ArcStateMachine {
             return new Outcome.Completed();
         }
         long splitIndex = appliedIndex + 1;
-        Position lastPosition =
-                findStripedCollection(split) == null ? null : outcomes.decideLastPosition(splitIndex, workingSet);
+        boolean readsLastPosition = findStripedCollection(split) != null;
+        Position lastPosition = readsLastPosition ? outcomes.findLastPosition(splitIndex, workingSet) : null;
         List<Extent> extents = SplitExtents.divide(arc.extent(), split, lastPosition);
         List<Arc> childArcs = new ArrayList<>();
         for (Extent extent : extents.subList(1, extents.size())) {
             childArcs.add(arc.createChildArc(split.firstArcId() + childArcs.size(), extent, splitIndex, split.epoch()));
+        }
+        // The copies can exceed the memory for one batch, so they precede every change of the state.
+        results.storeCopies(store, childArcs.stream().map(Arc::id).toList());
+        if (readsLastPosition) {
+            outcomes.decideLastPosition(splitIndex, workingSet);
         }
         arc = arc.createChildArc(arc.id(), extents.getFirst(), splitIndex, split.epoch());
         lastSplitChildren = childArcs;

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,9 +63,9 @@ public final class DeduplicationTable {
         return byKey.getCount();
     }
 
-    /** Returns whether a write at {@code timeMillis} would evict an idempotency key. */
-    public boolean hasExpiredKey(long timeMillis) {
-        return byKey.hasResultBefore(timeMillis - KEY_RETENTION_MILLIS);
+    /** Returns the number of keys since the last split. */
+    public int getUnsharedKeyCount() {
+        return byKey.getUnsharedCount();
     }
 
     public @Nullable Outcome find(RequestId id) {
@@ -103,7 +102,7 @@ public final class DeduplicationTable {
 
     public boolean isEvictionDue(Command.EvictResults eviction) {
         return byRequestId.hasResultBefore(getRequestCutoffMillis(eviction) - EVICTION_DELAY_MILLIS)
-                || hasExpiredKey(eviction.timeMillis() - EVICTION_DELAY_MILLIS);
+                || byKey.hasResultBefore(eviction.timeMillis() - KEY_RETENTION_MILLIS - EVICTION_DELAY_MILLIS);
     }
 
     void applyEviction(Command.EvictResults eviction, long index) {
@@ -115,10 +114,16 @@ public final class DeduplicationTable {
         byRequestId.evictResults(Long.MIN_VALUE, retainedCount, index);
     }
 
-    /** Fills the results of a new child arc from those of the arc that was split. */
-    public void copyFrom(DeduplicationTable parent) {
-        byRequestId.copyFrom(parent.byRequestId);
-        byKey.copyFrom(parent.byKey);
+    /** Stores the results for each of {@code childArcIds}. It may submit batches, so the caller is between two log entries. */
+    void storeCopies(BufferedStore store, List<Long> childArcIds) {
+        byRequestId.storeCopies(store, childArcIds);
+        byKey.storeCopies(store, childArcIds);
+    }
+
+    /** Makes a new child arc share the results of the arc that has just been split. */
+    public void inheritFrom(DeduplicationTable parent) {
+        byRequestId.inheritFrom(parent.byRequestId);
+        byKey.inheritFrom(parent.byKey);
     }
 
     /** Encodes all results, for a snapshot. */
@@ -139,14 +144,8 @@ public final class DeduplicationTable {
         }
     }
 
-    public long getByteCount() {
-        return byRequestId.getByteCount() + byKey.getByteCount();
-    }
-
-    /** Moves the results off the heap. A replica cannot evict them by itself, since they decide the outcomes of entries. */
-    public void spillTo(IntFunction<LongBuffer> fileAllocator) {
-        byRequestId.spillTo(fileAllocator);
-        byKey.spillTo(fileAllocator);
+    ResultRing getRing(ResultRing.Kind kind) {
+        return kind == ResultRing.Kind.REQUEST_IDS ? byRequestId : byKey;
     }
 
     void storeChanges(BufferedStore store, long arcId) {

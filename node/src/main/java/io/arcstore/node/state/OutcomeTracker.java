@@ -160,10 +160,16 @@ public final class OutcomeTracker {
     /** Like {@link #decideWrites}, for an entry that depends on {@link WorkingSet#getLastPosition}. */
     @Nullable
     Position decideLastPosition(long index, WorkingSet workingSet) {
-        EntryOutcome outcome = replayedOutcomesByIndex.getOrDefault(
-                index, new EntryOutcome(index, null, workingSet.getLastPosition()));
-        addUnloggedOutcome(outcome);
-        return outcome.lastPosition();
+        Position lastPosition = findLastPosition(index, workingSet);
+        addUnloggedOutcome(new EntryOutcome(index, null, lastPosition));
+        return lastPosition;
+    }
+
+    /** Returns the result of {@link #decideLastPosition}, and changes nothing. */
+    @Nullable
+    Position findLastPosition(long index, WorkingSet workingSet) {
+        EntryOutcome logged = replayedOutcomesByIndex.get(index);
+        return logged == null ? workingSet.getLastPosition() : logged.lastPosition();
     }
 
     private void addUnloggedOutcome(EntryOutcome outcome) {

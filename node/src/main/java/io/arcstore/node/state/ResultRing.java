@@ -1,37 +1,39 @@
 package io.arcstore.node.state;
 
+import static io.arcstore.node.state.ResultBuffer.FIELD_COUNT;
+import static io.arcstore.node.state.ResultBuffer.ID_HIGH;
+import static io.arcstore.node.state.ResultBuffer.ID_LOW;
+import static io.arcstore.node.state.ResultBuffer.INDEX;
+import static io.arcstore.node.state.ResultBuffer.RESULT;
+import static io.arcstore.node.state.ResultBuffer.TIME_MILLIS;
+
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.storage.api.StoreOperation;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.function.IntFunction;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.LongStream;
 
 /**
- * Results of writes in log order, indexed by an id of two longs and stored in chunks. They are packed into one ring of
- * longs, because they live long enough to burden the garbage collector.
+ * Results of writes in log order, indexed by an id of two longs and stored in chunks.
+ *
+ * <p>They are held in segments, of which only the last changes. The others are from before a split, and are shared with the other
+ * arcs of that split. Each arc evicts and stores results by itself, so sharing is invisible in the replicated state.
  */
 final class ResultRing {
     static final long NO_RESULT = -1;
-
-    private static final int ID_HIGH = 0;
-    private static final int ID_LOW = 1;
-    private static final int INDEX = 2;
-    private static final int TIME_MILLIS = 3;
-    private static final int RESULT = 4;
-    private static final int FIELD_COUNT = 5;
-    private static final int MIN_CAPACITY = 16;
-
-    /** A ring of up to this many results is always on the heap. */
-    private static final int MAX_UNSPILLED_CAPACITY = 256;
 
     /** What the ids of a ring are. The tag is stored. */
     enum Kind {
         /** A client id and a sequence number. */
         REQUEST_IDS(0),
+
         /** The two hashes of an idempotency key, indexed by the first. */
         IDEMPOTENCY_KEYS(1);
 
@@ -42,28 +44,38 @@ final class ResultRing {
         }
     }
 
+    /**
+     * The number of a result in the ring exceeds its number in {@code buffer} by {@code offset}. A shared segment may repeat results
+     * of the earlier ones.
+     */
+    private record Segment(ResultBuffer buffer, long offset) {
+        long getNextNumber() {
+            return offset + buffer.getNextNumber();
+        }
+
+        int countResultsFrom(long number) {
+            return Math.clamp(getNextNumber() - number, 0, buffer.getCount());
+        }
+
+        LongBuffer getFields(long number) {
+            return buffer.getFields(number - offset);
+        }
+    }
+
     private final Kind kind;
+    private final List<Segment> segments = new ArrayList<>();
 
     /** The highest log index in each stored chunk. */
     private final Deque<Long> chunkIndexes = new ArrayDeque<>();
 
-    /** Allocates the three buffers below: on the heap, or in files after {@link #spillTo}. */
-    private IntFunction<LongBuffer> allocator = LongBuffer::allocate;
-
-    private LongBuffer ring = LongBuffer.allocate(MIN_CAPACITY * FIELD_COUNT);
-    /** For each hash bucket, the number of its newest result. A chain ends at an evicted number, so eviction skips it. */
-    private LongBuffer newestNumbers = createBuckets(MIN_CAPACITY);
-    /** For each slot of the ring, the number of the previous result of the same bucket. */
-    private LongBuffer previousNumbers = LongBuffer.allocate(MIN_CAPACITY);
-
     private long firstNumber;
     private long firstUnstoredNumber;
-    private long nextNumber;
     private long evictedIndex;
 
     ResultRing(Kind kind, long evictedIndex) {
         this.kind = kind;
         this.evictedIndex = evictedIndex;
+        startSegment(0);
     }
 
     long getEvictedIndex() {
@@ -71,17 +83,26 @@ final class ResultRing {
     }
 
     int getCount() {
-        return (int) (nextNumber - firstNumber);
+        return (int) (getNextNumber() - firstNumber);
+    }
+
+    /** Returns the number of results since the last split. */
+    int getUnsharedCount() {
+        return segments.getLast().countResultsFrom(firstNumber);
+    }
+
+    /** Passes each buffer to {@code visitor}, with the number of its results that this ring has not evicted. */
+    void visitBuffers(ObjIntConsumer<ResultBuffer> visitor) {
+        segments.forEach(segment -> visitor.accept(segment.buffer(), segment.countResultsFrom(firstNumber)));
     }
 
     /** Returns the number of the newest result whose id has the same hash, or {@link #NO_RESULT}. */
     long findNumber(long idHigh, long idLow) {
-        long hash = hashId(idHigh, idLow);
-        for (long number = newestNumbers.get(getBucket(hash));
-                number >= firstNumber;
-                number = previousNumbers.get(getSlot(number))) {
-            if (hashResult(number) == hash) {
-                return number;
+        for (int index = segments.size() - 1; index >= 0; index--) {
+            Segment segment = segments.get(index);
+            long number = segment.buffer().findNumber(idHigh, idLow);
+            if (number != NO_RESULT && segment.offset() + number >= firstNumber) {
+                return segment.offset() + number;
             }
         }
         return NO_RESULT;
@@ -96,7 +117,7 @@ final class ResultRing {
     }
 
     boolean hasResultBefore(long cutoffMillis) {
-        return firstNumber < nextNumber && getField(firstNumber, TIME_MILLIS) < cutoffMillis;
+        return getCount() > 0 && getField(firstNumber, TIME_MILLIS) < cutoffMillis;
     }
 
     /**
@@ -107,40 +128,81 @@ final class ResultRing {
     void evictResults(long cutoffMillis, int maxCount, long currentIndex) {
         while (getCount() > 0
                 && getField(firstNumber, INDEX) != currentIndex
-                && (getCount() > maxCount
-                        || hasResultBefore(cutoffMillis)
-                        || getField(firstNumber, INDEX) == evictedIndex)) {
-            evictedIndex = getField(firstNumber, INDEX);
-            firstNumber++;
+                && (getCount() > maxCount || hasResultBefore(cutoffMillis))) {
+            evictThrough(getField(firstNumber, INDEX));
         }
-        int capacity = Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(getCount()));
-        if (4 * capacity * FIELD_COUNT <= ring.capacity()) {
-            resizeRing(capacity * FIELD_COUNT);
+    }
+
+    /** Evicts the results with a log index of at most {@code maxIndex}. */
+    void evictThrough(long maxIndex) {
+        while (getCount() > 0 && getField(firstNumber, INDEX) <= maxIndex) {
+            evictedIndex = getField(firstNumber++, INDEX);
         }
+        while (segments.size() > 1 && segments.getFirst().getNextNumber() <= firstNumber) {
+            segments.removeFirst();
+        }
+        segments.getLast().buffer().retainNewest(getUnsharedCount());
     }
 
     void appendResult(long idHigh, long idLow, long index, long timeMillis, long result) {
-        appendFields(new long[] {idHigh, idLow, index, timeMillis, result}, 0);
+        segments.getLast()
+                .buffer()
+                .appendFields(LongBuffer.wrap(new long[] {idHigh, idLow, index, timeMillis, result}), 0);
     }
 
-    /** Fills this empty ring from {@code source} by array copies, since a split does so for each child arc on the event loop. */
-    void copyFrom(ResultRing source) {
-        allocator = source.allocator;
-        ring = copyBuffer(source.ring);
-        newestNumbers = copyBuffer(source.newestNumbers);
-        previousNumbers = copyBuffer(source.previousNumbers);
-        firstNumber = source.firstNumber;
-        nextNumber = source.nextNumber;
+    /** Stores all results as one chunk of each of {@code arcIds}. It may submit batches, so the caller is between two log entries. */
+    void storeCopies(BufferedStore store, List<Long> arcIds) {
+        if (getCount() > 0) {
+            byte[] chunk = encodeSection();
+            for (long arcId : arcIds) {
+                store.putMetadata(createChunkKey(arcId, getLastIndex()), chunk);
+                store.submitIfFull();
+            }
+        }
     }
 
-    long getByteCount() {
-        return (long) Long.BYTES * (ring.capacity() + newestNumbers.capacity() + previousNumbers.capacity());
+    /** Fills this empty ring with the results of {@code parent}, whose {@link #storeCopies} has stored them. */
+    void inheritFrom(ResultRing parent) {
+        if (parent.getCount() == 0) {
+            return;
+        }
+        if (parent.getUnsharedCount() > 0) {
+            parent.startSegment(parent.getNextNumber());
+        }
+        segments.clear();
+        segments.addAll(parent.listSharedSegments());
+        startSegment(parent.getNextNumber());
+        firstNumber = parent.firstNumber;
+        addChunk(getLastIndex());
     }
 
-    /** Keeps the results in buffers of {@code fileAllocator}, until few are left. */
-    void spillTo(IntFunction<LongBuffer> fileAllocator) {
-        allocator = fileAllocator;
-        resizeRing(ring.capacity());
+    /**
+     * Restores the sharing after the last {@link #loadSection}. Results that one of {@code others} has in a shared segment are
+     * replaced by that, and the remaining ones up to the log index {@code splitIndex} become a new shared segment.
+     */
+    void shareSegments(List<ResultRing> others, long splitIndex) {
+        long splitNumber = firstNumber;
+        while (splitNumber < getNextNumber() && getField(splitNumber, INDEX) <= splitIndex) {
+            splitNumber++;
+        }
+        if (splitNumber == firstNumber) {
+            return;
+        }
+        List<ResultBuffer> candidates = others.stream()
+                .flatMap(other -> other.listSharedSegments().stream())
+                .map(Segment::buffer)
+                .distinct()
+                .sorted(Comparator.comparingLong(buffer -> buffer.getLastField(INDEX)))
+                .toList();
+        Segment loaded = segments.removeLast();
+        long startNumber = firstNumber;
+        for (ResultBuffer candidate : candidates) {
+            startNumber = addSegmentIfEqual(candidate, loaded, startNumber);
+        }
+        if (startNumber < splitNumber) {
+            copySegment(loaded, startNumber, splitNumber);
+        }
+        copySegment(loaded, getNextNumber(), loaded.getNextNumber());
     }
 
     /** Encodes all results as a section: the tag of the kind, their count, and their fields. */
@@ -149,29 +211,28 @@ final class ResultRing {
     }
 
     /** Adds the unevicted results of a section whose tag has been read. With {@code isStored}, it is a stored chunk. */
-    void loadSection(LongBuffer buffer, boolean isStored) {
-        long[] fields = new long[Math.toIntExact(buffer.get() * FIELD_COUNT)];
-        buffer.get(fields);
-        ensureCapacity(getCount() + fields.length / FIELD_COUNT);
-        for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
-            if (fields[offset + INDEX] > evictedIndex) {
-                appendFields(fields, offset);
+    void loadSection(LongBuffer section, boolean isStored) {
+        int count = Math.toIntExact(section.get());
+        int endOffset = section.position() + count * FIELD_COUNT;
+        ResultBuffer buffer = segments.getLast().buffer();
+        buffer.ensureCapacity(buffer.getCount() + count);
+        for (int offset = section.position(); offset < endOffset; offset += FIELD_COUNT) {
+            if (section.get(offset + INDEX) > evictedIndex) {
+                buffer.appendFields(section, offset);
             }
         }
+        section.position(endOffset);
         if (isStored) {
-            chunkIndexes.addLast(fields[fields.length - FIELD_COUNT + INDEX]);
-            firstUnstoredNumber = nextNumber;
+            addChunk(section.get(endOffset - FIELD_COUNT + INDEX));
         }
     }
 
     /** Stores the new results as one chunk, and deletes the chunks that are wholly evicted. */
     void storeChanges(BufferedStore store, long arcId) {
         long startNumber = Math.max(firstNumber, firstUnstoredNumber);
-        if (startNumber < nextNumber) {
-            long chunkIndex = getField(nextNumber - 1, INDEX);
-            store.putMetadata(createChunkKey(arcId, chunkIndex), encodeFrom(startNumber));
-            chunkIndexes.addLast(chunkIndex);
-            firstUnstoredNumber = nextNumber;
+        if (startNumber < getNextNumber()) {
+            store.putMetadata(createChunkKey(arcId, getLastIndex()), encodeFrom(startNumber));
+            addChunk(getLastIndex());
         }
         deleteChunks(store, arcId, evictedIndex);
     }
@@ -182,88 +243,75 @@ final class ResultRing {
         }
     }
 
+    /** Takes note that the chunk {@code chunkIndex} completes the stored results. */
+    private void addChunk(long chunkIndex) {
+        chunkIndexes.addLast(chunkIndex);
+        firstUnstoredNumber = getNextNumber();
+    }
+
     private byte[] createChunkKey(long arcId, long chunkIndex) {
         return MetadataKind.WRITE_RESULTS.createKey(arcId, 2 * chunkIndex + kind.tag);
     }
 
-    private void ensureCapacity(int count) {
-        if (count * FIELD_COUNT > ring.capacity()) {
-            resizeRing(HashCommon.nextPowerOfTwo(count) * FIELD_COUNT);
+    private void startSegment(long startNumber) {
+        segments.add(new Segment(new ResultBuffer(kind), startNumber));
+    }
+
+    private List<Segment> listSharedSegments() {
+        return segments.subList(0, segments.size() - 1);
+    }
+
+    /** Adds {@code candidate} if it ends with the results of {@code loaded} from {@code startNumber} on. Returns the next start. */
+    private long addSegmentIfEqual(ResultBuffer candidate, Segment loaded, long startNumber) {
+        long endNumber =
+                1 + loaded.buffer().findNumber(candidate.getLastField(ID_HIGH), candidate.getLastField(ID_LOW));
+        Segment shared = new Segment(candidate, endNumber - candidate.getNextNumber());
+        if (endNumber <= startNumber
+                || endNumber - startNumber > candidate.getCount()
+                || LongStream.range(endNumber - shared.countResultsFrom(firstNumber), endNumber)
+                        .anyMatch(number -> !shared.getFields(number).equals(loaded.getFields(number)))) {
+            return startNumber;
         }
+        segments.add(shared);
+        return endNumber;
     }
 
-    private void appendFields(long[] fields, int offset) {
-        ensureCapacity(getCount() + 1);
-        ring.put(getOffset(ring, nextNumber), fields, offset, FIELD_COUNT);
-        indexResult(nextNumber++);
-    }
-
-    private void indexResult(long number) {
-        int bucket = getBucket(hashResult(number));
-        previousNumbers.put(getSlot(number), newestNumbers.get(bucket));
-        newestNumbers.put(bucket, number);
-    }
-
-    private void resizeRing(int length) {
-        if (length <= MAX_UNSPILLED_CAPACITY * FIELD_COUNT) {
-            allocator = LongBuffer::allocate;
+    private void copySegment(Segment source, long startNumber, long endNumber) {
+        startSegment(startNumber);
+        ResultBuffer target = segments.getLast().buffer();
+        target.ensureCapacity((int) (endNumber - startNumber));
+        for (long number = startNumber; number < endNumber; number++) {
+            target.appendFields(source.getFields(number), 0);
         }
-        LongBuffer resized = allocator.apply(length);
-        for (long number = firstNumber; number < nextNumber; number++) {
-            resized.put(getOffset(resized, number), ring, getOffset(ring, number), FIELD_COUNT);
-        }
-        ring = resized;
-        previousNumbers = allocator.apply(length / FIELD_COUNT);
-        newestNumbers = createBuckets(previousNumbers.capacity());
-        for (long number = firstNumber; number < nextNumber; number++) {
-            indexResult(number);
-        }
-    }
-
-    private LongBuffer createBuckets(int capacity) {
-        LongBuffer buckets = allocator.apply(2 * capacity);
-        for (int bucket = 0; bucket < buckets.capacity(); bucket++) {
-            buckets.put(bucket, NO_RESULT);
-        }
-        return buckets;
-    }
-
-    private LongBuffer copyBuffer(LongBuffer source) {
-        return allocator.apply(source.capacity()).put(0, source, 0, source.capacity());
-    }
-
-    private int getBucket(long hash) {
-        return (int) HashCommon.mix(hash) & (newestNumbers.capacity() - 1);
-    }
-
-    private int getSlot(long number) {
-        return (int) (number & (previousNumbers.capacity() - 1));
-    }
-
-    private long hashResult(long number) {
-        return hashId(getField(number, ID_HIGH), getField(number, ID_LOW));
     }
 
     private byte[] encodeFrom(long startNumber) {
-        int count = (int) (nextNumber - startNumber);
+        int count = (int) (getNextNumber() - startNumber);
         ByteBuffer bytes = ByteBuffer.allocate((2 + count * FIELD_COUNT) * Long.BYTES);
-        LongBuffer buffer = bytes.asLongBuffer().put(kind.tag).put(count);
-        int startOffset = getOffset(ring, startNumber);
-        int unwrappedLength = Math.min(count * FIELD_COUNT, ring.capacity() - startOffset);
-        buffer.put(ring.slice(startOffset, unwrappedLength)).put(ring.slice(0, count * FIELD_COUNT - unwrappedLength));
+        LongBuffer section = bytes.asLongBuffer().put(kind.tag).put(count);
+        long number = startNumber;
+        for (Segment segment : segments) {
+            int segmentCount = segment.countResultsFrom(number);
+            segment.buffer().writeNewest(segmentCount, section);
+            number += segmentCount;
+        }
         return bytes.array();
     }
 
+    private long getNextNumber() {
+        return segments.getLast().getNextNumber();
+    }
+
+    private long getLastIndex() {
+        return getField(getNextNumber() - 1, INDEX);
+    }
+
     private long getField(long number, int field) {
-        return ring.get(getOffset(ring, number) + field);
-    }
-
-    private static int getOffset(LongBuffer buffer, long number) {
-        return (int) (number & (buffer.capacity() / FIELD_COUNT - 1)) * FIELD_COUNT;
-    }
-
-    /** The hash of a request id differs for all sequences of one client. */
-    private long hashId(long idHigh, long idLow) {
-        return kind == Kind.REQUEST_IDS ? HashCommon.murmurHash3(idHigh) + idLow : idHigh;
+        int index = 0;
+        while (number >= segments.get(index).getNextNumber()) {
+            index++;
+        }
+        Segment segment = segments.get(index);
+        return segment.buffer().getField(number - segment.offset(), field);
     }
 }

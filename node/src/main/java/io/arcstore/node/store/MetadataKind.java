@@ -20,6 +20,10 @@ public enum MetadataKind {
         this.prefix = (byte) prefix;
     }
 
+    public static long getArcId(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(1);
+    }
+
     public byte[] createKey(long arcId, long sequence) {
         return ByteBuffer.allocate(1 + 2 * Long.BYTES)
                 .put(prefix)

@@ -1,12 +1,11 @@
 package io.arcstore.node.store;
 
 import io.arcstore.storage.api.DocumentStore;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
+import java.util.function.BiConsumer;
 
 /** The metadata of the document store as it was when the node started. Write results can exceed the heap, and are not held. */
 public final class StoredMetadata {
@@ -28,11 +27,11 @@ public final class StoredMetadata {
                 values.subMap(kind.createKey(0, 0), kind.createKey(-1, -1)).values());
     }
 
-    /** Passes each chunk of write results to {@code consumer} with its arc id, in key order. It precedes any write to the store. */
-    public void scanWriteResults(ObjLongConsumer<byte[]> consumer) {
+    /** Passes the key and value of each chunk of write results to {@code consumer}, in key order. It precedes any write to the store. */
+    public void scanWriteResults(BiConsumer<byte[], byte[]> consumer) {
         store.loadMetadata((key, value) -> {
             if (key[0] == MetadataKind.WRITE_RESULTS.prefix) {
-                consumer.accept(value, ByteBuffer.wrap(key).getLong(1));
+                consumer.accept(key, value);
             }
         });
     }

@@ -251,7 +251,8 @@ public final class WriteService {
                 onOutcome(errorResponses.describeDamage(write.arcId()));
             } else if (addsData() && isAnyDiskFull(machine.getArc())) {
                 refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
-            } else if (needsKeyAdmission() && !keyAdmission.canRecordKey(machine.getResults())) {
+            } else if (needsKeyAdmission()
+                    && !keyAdmission.admitKey(machine.getResults(), write.root().getRootHash())) {
                 refuse(
                         ErrorCode.OVERLOADED,
                         "arc " + write.arcId() + " holds "

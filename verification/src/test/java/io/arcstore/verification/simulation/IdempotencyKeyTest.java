@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.controller.MemberTree;
+import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Placement;
 import io.arcstore.node.port.NodeOptions;
 import io.arcstore.routing.Operation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
@@ -36,9 +38,7 @@ class IdempotencyKeyTest {
         }
         cluster.getOperator().requestMove(1, List.of("n4", "n5", "n6")).awaitValue();
         cluster.awaitHealthy();
-        cluster.getNodes().forEach(node -> node.cutPower());
-        cluster.getNodes().forEach(node -> node.start());
-        cluster.awaitHealthy();
+        restartAllNodes();
 
         assertThat(writeBatch("key", "1")).isInstanceOf(Long.class).isEqualTo(version);
         assertThat(writeBatch("key", "3")).isEqualTo(ErrorCode.INVALID_REQUEST);
@@ -91,6 +91,50 @@ class IdempotencyKeyTest {
         assertThat(writeBatch("key99", "1")).isInstanceOf(Long.class);
     }
 
+    /** The budget holds 50 keys, and each of the 8 arcs inherits 30. */
+    @Test
+    void keysThatArcsInheritCountOnceAfterASplitARestartAndMoves() {
+        List<Object> versions = IntStream.range(0, 30)
+                .mapToObj(index -> writeBatch("key" + index, "1"))
+                .toList();
+
+        cluster.getOperator().requestStripeSplit("sellers/1/orders", 4).awaitValue();
+        cluster.awaitHealthy();
+        assertThat(writeBatch("after-split", "2")).isInstanceOf(Long.class);
+        restartAllNodes();
+        assertThat(writeBatch("after-restart", "2")).isInstanceOf(Long.class);
+        for (Placement placement : cluster.getTopology().getPlacements()) {
+            if (placement.arc().id() != Arc.CONTROLLER_ID) {
+                cluster.getOperator()
+                        .requestMove(placement.arc().id(), List.of("n4", "n5", "n6"))
+                        .awaitValue();
+            }
+        }
+        cluster.awaitHealthy();
+        assertThat(writeBatch("after-moves", "2")).isInstanceOf(Long.class);
+
+        assertThat(IntStream.range(0, 30).mapToObj(index -> writeBatch("key" + index, "1")))
+                .hasOnlyElementsOfType(Long.class)
+                .isEqualTo(versions);
+        assertThat(client.awaitJson(FIRST)).isEqualTo("2");
+    }
+
+    @Test
+    void rootThatExhaustsTheKeysOfItsArcLeavesKeysForOtherRoots() {
+        cluster = startCluster(MAX_DEDUPLICATION_ENTRIES, /* keyBudgetBytes= */ 64_000);
+
+        List<Object> results = IntStream.range(0, 700)
+                .mapToObj(index -> writeBatch("key" + index, "1"))
+                .toList();
+
+        assertThat(results.getLast()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(IntStream.range(0, 100).mapToObj(index -> putWithKey("users/" + index, "key")))
+                .hasOnlyElementsOfType(Long.class);
+        assertThat(writeBatch("later", "1")).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(IntStream.range(100, 200).mapToObj(index -> putWithKey("users/" + index, "key")))
+                .endsWith(ErrorCode.OVERLOADED);
+    }
+
     /** A failed condition ends a group. Its later writes are proposed again, after the earlier ones have taken the last keys. */
     @Test
     void crossArcWriteThatWasProposedIsNotRefusedForItsKey() {
@@ -112,17 +156,32 @@ class IdempotencyKeyTest {
     }
 
     private static SimulatedCluster startCluster(int maxDeduplicationEntries) {
+        return startCluster(maxDeduplicationEntries, KEY_BUDGET_BYTES);
+    }
+
+    private static SimulatedCluster startCluster(int maxDeduplicationEntries, int keyBudgetBytes) {
         return SimulatedCluster.start(
                 Environment.create(1, null),
                 ClusterConfig.of(6, 1)
                         .withOptions(new NodeOptions(
                                 1 << 20,
-                                KEY_BUDGET_BYTES,
+                                keyBudgetBytes,
                                 2000,
                                 1 << 16,
                                 maxDeduplicationEntries,
                                 TimeUnit.SECONDS.toNanos(10),
                                 MemberTree.DEFAULT_FAN_OUT)));
+    }
+
+    private void restartAllNodes() {
+        cluster.getNodes().forEach(node -> node.cutPower());
+        cluster.getNodes().forEach(node -> node.start());
+        cluster.awaitHealthy();
+    }
+
+    private Object putWithKey(String coordinate, String key) {
+        return awaitResult(
+                startWrite(List.of(Operation.put(coordinate, new byte[] {'7'}).withIdempotencyKey(key))));
     }
 
     private void splitAt(String coordinate) {
@@ -140,8 +199,10 @@ class IdempotencyKeyTest {
     }
 
     private CompletableFuture<Object> startBatch(String key, String json, Operation secondOperation) {
-        List<Operation> batch =
-                List.of(Operation.put(FIRST, json.getBytes(UTF_8)).withIdempotencyKey(key), secondOperation);
+        return startWrite(List.of(Operation.put(FIRST, json.getBytes(UTF_8)).withIdempotencyKey(key), secondOperation));
+    }
+
+    private CompletableFuture<Object> startWrite(List<Operation> batch) {
         CompletableFuture<Object> result = new CompletableFuture<>();
         cluster.createClient()
                 .getProcess()
