@@ -71,6 +71,10 @@ public interface ArcstoreClient extends AutoCloseable {
     /** Fetches the topology of any node. It can be behind the controller's. */
     CompletableFuture<Topology> fetchTopologyAsync();
 
+    /** Returns the newest topology that the client has, without a call. It is null before the first one. */
+    @Nullable
+    Topology findTopology();
+
     /**
      * For gateways: asks any node whose topology has at least {@code minEpoch} for the permissions of {@code token}. It fails
      * with UNAUTHENTICATED if that token is not valid.

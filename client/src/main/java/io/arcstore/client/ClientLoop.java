@@ -1,5 +1,6 @@
 package io.arcstore.client;
 
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.wire.Hello;
@@ -20,7 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One I/O thread, with its own router and one connection to each node that it has called. Loops share no state. */
+/** One I/O thread, with its own router and one connection to each node that it has called. Loops share only their topology. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ClientLoop implements SystemClockScheduler, RequestSender {
     /** Room in a connection's queue for pings, and for the requests of calls that have ended. */
@@ -33,7 +34,8 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
     private final Bootstrap socketTemplate;
     private final List<Future<?>> timers;
     private final Connector connector;
-    private final Hello hello;
+    private final ClientOptions options;
+    private final RequestClass requestClass;
     private final Router router;
     private final SubmissionQueue submissions;
     private final long maxQueuedRequests;
@@ -43,10 +45,11 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
             EventLoop eventLoop,
             ChannelFactory<SocketChannel> socketFactory,
             Connector connector,
+            SharedTopology sharedTopology,
             ClientOptions options,
             RequestClass requestClass) {
-        this.hello = new Hello.Client(
-                options.token(), requestClass, options.readTimeout().toMillis());
+        this.options = options;
+        this.requestClass = requestClass;
         this.eventLoop = eventLoop;
         this.socketTemplate = new Bootstrap().group(eventLoop).channelFactory(socketFactory);
         this.connector = connector;
@@ -56,9 +59,21 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
         eventLoop.execute(Futures::markIoThread);
         this.timers = List.of(
                 repeatTask(1, () -> List.copyOf(connections.values()).forEach(NodeConnection::checkTimeout)),
-                repeatTask(
-                        TOPOLOGY_REFRESH_SECONDS,
-                        () -> router.pollTopology(TimeUnit.SECONDS.toNanos(TOPOLOGY_REFRESH_SECONDS))));
+                repeatTask(TOPOLOGY_REFRESH_SECONDS, () -> pollTopology(sharedTopology)));
+    }
+
+    private void pollTopology(SharedTopology sharedTopology) {
+        sharedTopology.exchangeWith(router);
+        router.pollTopology(TimeUnit.SECONDS.toNanos(TOPOLOGY_REFRESH_SECONDS));
+    }
+
+    private Hello createHello() {
+        Topology topology = router.findTopology();
+        return new Hello.Client(
+                options.token(),
+                requestClass,
+                options.readTimeout().toMillis(),
+                topology == null ? null : topology.getClusterId());
     }
 
     private Future<?> repeatTask(long intervalSeconds, Runnable task) {
@@ -98,7 +113,8 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
     public void send(String address, @Nullable String nodeId, long callId, Request request) {
         NodeConnection connection = connections.get(address);
         if (connection == null) {
-            connection = new NodeConnection(address, hello, router, eventLoop, () -> connections.remove(address));
+            connection =
+                    new NodeConnection(address, createHello(), router, eventLoop, () -> connections.remove(address));
             connections.put(address, connection);
             connector.openSocket(address, socketTemplate, connection);
         }

@@ -40,6 +40,11 @@ public record ClientOptions(
                 seeds, token, null, Duration.ofSeconds(5), Duration.ofSeconds(10), Duration.ofSeconds(2), 1, 16_384);
     }
 
+    public ClientOptions withSeeds(List<String> addresses) {
+        return new ClientOptions(
+                addresses, token, caFile, readTimeout, writeTimeout, statusTimeout, ioThreadCount, maxInFlightRequests);
+    }
+
     public ClientOptions withCaFile(@Nullable Path file) {
         return new ClientOptions(
                 seeds, token, file, readTimeout, writeTimeout, statusTimeout, ioThreadCount, maxInFlightRequests);

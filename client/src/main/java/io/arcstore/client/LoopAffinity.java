@@ -34,28 +34,10 @@ final class LoopAffinity {
         this.queueDelayNanos = queueDelayNanos;
     }
 
-    /** Of two concurrent calls the older topology may win, until the newer one is offered again. */
-    void offerTopology(@Nullable Topology topology) {
-        Assignment current = assignment;
-        if (topology != null
-                && (current == null
-                        || isNewer(topology, current.topology())
-                        || topology.getHistory().supersedes(current.topology().getHistory()))) {
-            Map<String, Integer> memberIndexes = new HashMap<>();
-            topology.getCluster().members().forEach(member -> memberIndexes.put(member.id(), memberIndexes.size()));
-            assignment = new Assignment(topology, memberIndexes);
-        }
-    }
-
-    /** The epochs of divergent histories cannot be compared. */
-    static boolean isNewer(Topology topology, Topology other) {
-        return topology.getEpoch() > other.getEpoch() && !topology.getHistory().divergesFrom(other.getHistory());
-    }
-
-    @Nullable
-    Topology findTopology() {
-        Assignment current = assignment;
-        return current == null ? null : current.topology();
+    void offerTopology(Topology topology) {
+        Map<String, Integer> memberIndexes = new HashMap<>();
+        topology.getCluster().members().forEach(member -> memberIndexes.put(member.id(), memberIndexes.size()));
+        assignment = new Assignment(topology, memberIndexes);
     }
 
     /** Returns the index of the loop for a call to {@code coordinate}, or of any loop for null. */

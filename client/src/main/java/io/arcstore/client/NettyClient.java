@@ -52,6 +52,7 @@ final class NettyClient implements ArcstoreClient {
     private final List<ClientLoop> bulkLoops;
     private final AtomicInteger bulkCallCount = new AtomicInteger();
     private final LoopAffinity affinity;
+    private final SharedTopology sharedTopology;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -68,16 +69,21 @@ final class NettyClient implements ArcstoreClient {
         this.connector = new Connector(options);
         this.threads = threadFactory.get();
         this.bulkThreads = IoThreads.create(options.ioThreadCount());
+        this.affinity = new LoopAffinity(
+                (int) StreamSupport.stream(threads.group.spliterator(), false).count(), this::getQueueDelayNanos);
+        this.sharedTopology = new SharedTopology(affinity::offerTopology);
         this.loops = createLoops(threads, RequestClass.SMALL);
         this.bulkLoops = createLoops(bulkThreads, RequestClass.LARGE);
-        this.affinity = new LoopAffinity(
-                loops.size(), index -> loops.get(index).getSubmissions().getDelayNanos());
+    }
+
+    private long getQueueDelayNanos(int loopIndex) {
+        return loops.get(loopIndex).getSubmissions().getDelayNanos();
     }
 
     private List<ClientLoop> createLoops(IoThreads source, RequestClass requestClass) {
         return StreamSupport.stream(source.group.spliterator(), false)
-                .map(eventLoop ->
-                        new ClientLoop((EventLoop) eventLoop, source.socketFactory, connector, options, requestClass))
+                .map(eventLoop -> new ClientLoop(
+                        (EventLoop) eventLoop, source.socketFactory, connector, sharedTopology, options, requestClass))
                 .toList();
     }
 
@@ -139,6 +145,11 @@ final class NettyClient implements ArcstoreClient {
     @Override
     public CompletableFuture<Topology> fetchTopologyAsync() {
         return submitCall((router, call) -> router.fetchTopology(readTimeoutNanos, call::setResult, call::setFailure));
+    }
+
+    @Override
+    public @Nullable Topology findTopology() {
+        return sharedTopology.find();
     }
 
     @Override
@@ -220,17 +231,6 @@ final class NettyClient implements ArcstoreClient {
                 }));
     }
 
-    /** Shares the newest topology among the loops, because one that has been idle may know no node that still exists. */
-    private void exchangeTopology(Router router) {
-        Topology own = router.findTopology();
-        Topology shared = affinity.findTopology();
-        if (shared != null && (own == null || LoopAffinity.isNewer(shared, own))) {
-            router.adoptTopology(shared);
-        } else {
-            affinity.offerTopology(own);
-        }
-    }
-
     private static boolean isLarge(List<Operation> operations) {
         long byteCount = 0;
         for (Operation operation : operations) {
@@ -295,7 +295,7 @@ final class NettyClient implements ArcstoreClient {
 
         @Override
         void startCall() {
-            exchangeTopology(router);
+            sharedTopology.exchangeWith(router);
             try {
                 starter.accept(router, this);
             } catch (RuntimeException failure) {
@@ -305,11 +305,12 @@ final class NettyClient implements ArcstoreClient {
 
         /** Hands this call, with its admission, to {@code loop}. */
         void continueOn(ClientLoop loop, BiConsumer<Router, AdmittedCall<T>> nextStarter) {
-            exchangeTopology(router);
+            sharedTopology.exchangeWith(router);
             loop.getSubmissions().submitCall(new AdmittedCall<>(future, loop.getRouter(), nextStarter));
         }
 
         void setResult(T result) {
+            sharedTopology.exchangeWith(router);
             inFlightCount.decrementAndGet();
             future.complete(result);
         }

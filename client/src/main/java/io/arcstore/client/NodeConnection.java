@@ -1,7 +1,9 @@
 package io.arcstore.client;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SignedHistory;
 import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
@@ -15,6 +17,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A request waits in a queue, not yet encoded, until the node has accepted the connection and the socket has room.
  * When the connection ends, the queued requests are therefore known to be unsent, and only the others are in doubt.
  * Timeouts count ticks, so a pause of this process closes nothing.
+ *
+ * <p>Before the first request that depends on the cluster, the connection asks the node to which one it belongs. Nodes of every release
+ * answer that, and a node never leaves its cluster without closing its connections.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
@@ -35,6 +41,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final int OUTPUT_BUFFER_BYTES = 16 << 10;
 
+    /** The call ids of a router are not negative. */
+    private static final RequestFrame CLUSTER_QUERY = new RequestFrame(-1, new Request.GetTopology(Long.MAX_VALUE));
+
     private final String address;
     private final Hello hello;
     private final Router router;
@@ -43,6 +52,10 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Runnable flushTask = this::flushRequests;
     private final Queue<RequestFrame> queuedRequests = new ArrayDeque<>();
     private @Nullable Channel channel;
+    private String nodeId = "";
+    private @Nullable String clusterId;
+    private @Nullable SignedHistory history;
+    private boolean isClusterQueryPending;
     private int version;
     private int silentTicks;
     private boolean isAwaitingInput;
@@ -119,11 +132,34 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         }
         if (isAccepted) {
-            ResponseFrame frame = Frames.RESPONSE.readWhole(body);
-            router.onResponse(frame.callId(), frame.response());
+            onResponseFrame(Frames.RESPONSE.readWhole(body));
         } else {
             onHelloReply(Frames.HELLO_REPLY.readWhole(body));
         }
+    }
+
+    private void onResponseFrame(ResponseFrame frame) {
+        if (frame.history() != null) {
+            history = frame.history();
+        }
+        if (frame.response() instanceof Response.TopologyResult result) {
+            clusterId = result.delta().clusterId();
+        }
+        if (frame.callId() != CLUSTER_QUERY.callId()) {
+            router.onResponse(frame.callId(), frame.response(), history);
+            return;
+        }
+        isClusterQueryPending = false;
+        scheduleFlush();
+        // If the node has refused the query, that is the answer to the requests that waited for it.
+        List<RequestFrame> refused =
+                queuedRequests.stream().filter(this::awaitsClusterId).toList();
+        queuedRequests.removeIf(this::awaitsClusterId);
+        refused.forEach(request -> router.onResponse(request.callId(), frame.response()));
+    }
+
+    private boolean awaitsClusterId(RequestFrame frame) {
+        return clusterId == null && router.needsClusterId(frame.request());
     }
 
     private void onHelloReply(HelloReply reply) {
@@ -132,7 +168,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
             Response errorResponse = Response.ErrorResponse.of(refused.code(), refused.message());
             queuedRequests.forEach(frame -> router.onResponse(frame.callId(), errorResponse));
         } else {
-            version = ((HelloReply.Accepted) reply).version();
+            HelloReply.Accepted accepted = (HelloReply.Accepted) reply;
+            nodeId = accepted.nodeId();
+            version = accepted.version();
             isAccepted = true;
             scheduleFlush();
         }
@@ -185,16 +223,22 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (isClosed || channel == null || queuedRequests.isEmpty()) {
             return;
         }
-        while (channel.isWritable() && !queuedRequests.isEmpty()) {
+        while (channel.isWritable() && !queuedRequests.isEmpty() && !isClusterQueryPending) {
             ByteBuf output = channel.alloc().ioBuffer(OUTPUT_BUFFER_BYTES);
             // A buffer is passed on when half full, so that a small frame never makes it grow.
             while (output.writerIndex() < OUTPUT_BUFFER_BYTES / 2 && !queuedRequests.isEmpty()) {
+                if (awaitsClusterId(queuedRequests.element())) {
+                    Frames.writeFrame(Frames.REQUEST, CLUSTER_QUERY, output);
+                    isClusterQueryPending = true;
+                    isAwaitingInput = true;
+                    break;
+                }
                 RequestFrame frame = queuedRequests.remove();
                 if (!FormatVersions.isSupported(frame.request(), version)) {
                     Response errorResponse = Response.ErrorResponse.of(
                             ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(frame.request()));
                     eventLoop.execute(() -> router.onResponse(frame.callId(), errorResponse));
-                } else if (router.confirmSending(frame.callId())) {
+                } else if (router.confirmSending(frame.callId(), nodeId, clusterId, history)) {
                     Frames.writeFrame(Frames.REQUEST, frame, output);
                     isAwaitingInput = true;
                 }

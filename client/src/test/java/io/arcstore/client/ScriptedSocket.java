@@ -27,7 +27,7 @@ record ScriptedSocket(Socket socket) implements AutoCloseable {
     }
 
     void writeResponse(RequestFrame request, Response response) throws IOException {
-        writeFrame(Frames.RESPONSE, new ResponseFrame(request.callId(), response));
+        writeFrame(Frames.RESPONSE, new ResponseFrame(request.callId(), response, null));
     }
 
     @Override

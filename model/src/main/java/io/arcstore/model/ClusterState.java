@@ -76,6 +76,12 @@ public record ClusterState(
         return addresses;
     }
 
+    /** Returns whether a current or a removed member has {@code address}. */
+    public boolean listsAddress(String address) {
+        return removedAddresses.contains(address)
+                || members.stream().anyMatch(member -> member.address().equals(address));
+    }
+
     public boolean isDraining() {
         return !drainedNodeIds.isEmpty();
     }

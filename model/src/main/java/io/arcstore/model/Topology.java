@@ -66,6 +66,15 @@ public final class Topology {
                         .divergesFrom(new History(delta.epoch(), delta.cluster().recoveries()));
     }
 
+    /** Returns whether this topology continues or supersedes {@code other}. The epochs of divergent histories cannot be compared. */
+    public boolean isNewerThan(Topology other) {
+        History history = getHistory();
+        return clusterId.equals(other.clusterId)
+                && (history.divergesFrom(other.getHistory())
+                        ? history.supersedes(other.getHistory())
+                        : epoch > other.epoch);
+    }
+
     public History getHistory() {
         return new History(epoch, cluster.recoveries());
     }

@@ -144,9 +144,16 @@ public sealed interface Request
         }
     }
 
-    /** Tells a node of a history that the sender has seen, and that the node is behind or diverges from. */
+    /**
+     * Tells a node of a history that the sender has seen, and that the node is behind or diverges from.
+     *
+     * @param signature that of the {@link SignedHistory}. An administrator needs none.
+     */
     @Tag(1320)
-    record ReportHistory(String clusterId, History history) implements Request {}
+    record ReportHistory(
+            String clusterId,
+            History history,
+            @OptionalField(1) @Nullable String signature) implements Request {}
 
     /** Asks a node for its own {@link Response.NodeStatus}. */
     @Tag(11890)

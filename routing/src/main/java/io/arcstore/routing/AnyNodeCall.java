@@ -7,15 +7,22 @@ import io.arcstore.protocol.Response;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the given peers in turn, and then again, until one supplies a result. It does not wait long for any of them. */
 abstract class AnyNodeCall extends Call {
     private static final long NEXT_PEER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** How long the other seeds have to contradict the first answer to a client that knows no cluster yet. */
+    static final long OTHER_SEEDS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final String subject;
     private final List<Peer> peers;
     private final Consumer<ArcstoreException> onFailure;
     private int nextIndex;
+    private boolean hasAskedAllPeers;
+    private @Nullable ArcstoreException tokenRefusal;
+    private long tokenRefusalNanos;
     private long nextAttemptNanos;
     private String lastProblem = "";
 
@@ -37,11 +44,24 @@ abstract class AnyNodeCall extends Call {
     /** Handles a response that is not a refusal. It either finishes the call or calls {@link #skipPeer}. */
     abstract void onResult(Peer peer, Response response);
 
+    /** Returns whether a refusal of the token may come from a seed whose address now belongs to another cluster. */
+    boolean isClusterUnknown() {
+        return false;
+    }
+
     @Override
     final long advance(long nowNanos) {
+        if (tokenRefusal != null
+                && (!isClusterUnknown()
+                        || (hasAskedAllPeers && pendingAttempts.isEmpty())
+                        || nowNanos - tokenRefusalNanos >= OTHER_SEEDS_TIMEOUT_NANOS)) {
+            fail(tokenRefusal);
+            return deadlineNanos;
+        }
         if (nowNanos >= nextAttemptNanos && !peers.isEmpty()) {
             Peer peer = peers.get(nextIndex);
             nextIndex = (nextIndex + 1) % peers.size();
+            hasAskedAllPeers |= nextIndex == 0;
             nextAttemptNanos = nowNanos + NEXT_PEER_DELAY_NANOS;
             Attempt pending = findPendingAttempt(peer);
             if (pending == null || nowNanos - pending.sentNanos >= (deadlineNanos - startNanos) / 3) {
@@ -55,11 +75,15 @@ abstract class AnyNodeCall extends Call {
     final void onResponse(Attempt attempt, Response response, long nowNanos) {
         if (!(response instanceof Response.ErrorResponse errorResponse)) {
             onResult(attempt.peer, response);
-        } else if (errorResponse.code() == ErrorCode.UNAUTHENTICATED || errorResponse.code() == ErrorCode.FORBIDDEN) {
-            fail(errorResponse.code(), attempt.peer + ": " + errorResponse.message());
-        } else {
-            skipPeer(attempt.peer + ": " + errorResponse.message());
+            return;
         }
+        String problem = attempt.peer + ": " + errorResponse.message();
+        if (tokenRefusal == null
+                && (errorResponse.code() == ErrorCode.UNAUTHENTICATED || errorResponse.code() == ErrorCode.FORBIDDEN)) {
+            tokenRefusal = new ArcstoreException(errorResponse.code(), problem);
+            tokenRefusalNanos = nowNanos;
+        }
+        skipPeer(problem);
     }
 
     @Override
@@ -70,8 +94,12 @@ abstract class AnyNodeCall extends Call {
     @Override
     final void onAbort(String cause) {
         fail(
-                ErrorCode.UNAVAILABLE,
-                "the cluster is stopped or unreachable: no node supplied " + subject + " " + cause + lastProblem);
+                tokenRefusal != null
+                        ? tokenRefusal
+                        : new ArcstoreException(
+                                ErrorCode.UNAVAILABLE,
+                                "the cluster is stopped or unreachable: no node supplied " + subject + " " + cause
+                                        + lastProblem));
     }
 
     final void skipPeer(String problem) {
@@ -81,8 +109,8 @@ abstract class AnyNodeCall extends Call {
         }
     }
 
-    private void fail(ErrorCode code, String message) {
+    private void fail(ArcstoreException failure) {
         dispatcher.finish(this);
-        onFailure.accept(new ArcstoreException(code, message));
+        onFailure.accept(failure);
     }
 }

@@ -161,6 +161,9 @@ abstract class ArcCall extends Call {
         ErrorCode code =
                 target == ArcTarget.LEADER && mayBeApplied() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE;
         String name = arc.id() == Arc.CONTROLLER_ID ? "the controller" : "arc " + arc.id();
+        for (Peer peer : context.table().getCandidates(context.table().getRoute(arc))) {
+            lastProblem = lastProblem == null ? peer.mismatchReason : lastProblem;
+        }
         String message = "no result from " + name + " on " + arc.owners() + " " + cause;
         complete(arc, Response.ErrorResponse.of(code, lastProblem == null ? message : message + "; " + lastProblem));
     }

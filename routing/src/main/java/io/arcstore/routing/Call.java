@@ -42,6 +42,11 @@ abstract class Call {
     /** Reports the end of a call without an answer. {@code cause} completes a sentence such as "no answer ...". */
     abstract void onAbort(String cause);
 
+    /** Returns whether the call may use a node whose history diverges from the known one. */
+    boolean acceptsDivergentHistory() {
+        return false;
+    }
+
     /** Returns the peer that a {@link HedgedSelection} tries first whatever its score, or null. */
     @Nullable
     Peer findPreferredReader(Route route) {

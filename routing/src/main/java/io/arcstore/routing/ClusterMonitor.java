@@ -3,6 +3,7 @@ package io.arcstore.routing;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.History;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
@@ -10,6 +11,7 @@ import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SignedHistory;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -168,13 +170,20 @@ final class ClusterMonitor {
         }));
     }
 
-    /** Applies the answer of {@code peer}. A node that may have an old disk is told what this client has seen, and one on a fork gets no request. */
+    /** Applies the answer of {@code peer}. A node that may have an old disk is told what this client has seen, and one of another cluster or on a fork gets no request. */
     void acceptDelta(Peer peer, TopologyDelta delta) {
         table.applyDelta(delta);
         Topology known = table.getTopology();
-        peer.isForked = known.divergesFrom(delta);
-        if (peer.isForked || delta.epoch() < known.getEpoch()) {
-            Request report = new Request.ReportHistory(known.getClusterId(), known.getHistory());
+        History history = delta.cluster() == null
+                ? null
+                : new History(delta.epoch(), delta.cluster().recoveries());
+        peer.mismatchReason = table.describeMismatch(peer, delta.clusterId(), history);
+        if (delta.clusterId().equals(known.getClusterId())
+                && (peer.mismatchReason != null || delta.epoch() < known.getEpoch())) {
+            SignedHistory signed = table.findSignedHistory();
+            Request report = signed != null && signed.history().epoch() >= known.getEpoch()
+                    ? new Request.ReportHistory(signed.clusterId(), signed.history(), signed.signature())
+                    : new Request.ReportHistory(known.getClusterId(), known.getHistory(), null);
             dispatcher.start(new DirectCall(dispatcher, peer, report, PING_TIMEOUT_NANOS, response -> {}));
         }
     }

@@ -19,6 +19,11 @@ final class DirectCall extends Call {
     }
 
     @Override
+    boolean acceptsDivergentHistory() {
+        return true;
+    }
+
+    @Override
     long advance(long nowNanos) {
         if (pendingAttempts.isEmpty()) {
             dispatcher.send(this, peer, request, null, nowNanos);

@@ -116,6 +116,16 @@ final class Dispatcher {
         call.isFinished = true;
     }
 
+    @Nullable
+    Attempt findAttempt(long callId) {
+        return attempts.get(callId);
+    }
+
+    /** Answers an attempt that was not sent, after the caller has returned. */
+    void refuseAttempt(Attempt attempt, String message) {
+        scheduler.defer(() -> onResponse(attempt.callId, Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, message)));
+    }
+
     boolean confirmSending(long callId) {
         removeAbandoned(callId);
         return attempts.containsKey(callId);

@@ -35,8 +35,9 @@ final class Peer {
 
     long nextPingNanos;
 
-    /** Whether its last topology belonged to a superseded history. It then counts as down. */
-    boolean isForked;
+    /** Not null while its last answer is from another cluster, or from a divergent history. It then counts as down. */
+    @Nullable
+    String mismatchReason;
 
     /** Whether the node has called itself slower than its peers, in its last tentative result or probe result. */
     boolean isReportedSlow;
@@ -117,7 +118,7 @@ final class Peer {
     }
 
     boolean isDown() {
-        return isDown || isForked;
+        return isDown || mismatchReason != null;
     }
 
     boolean isStalled() {

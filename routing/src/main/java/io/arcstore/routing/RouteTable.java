@@ -2,6 +2,7 @@ package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Extent;
+import io.arcstore.model.History;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
@@ -10,6 +11,7 @@ import io.arcstore.model.Stripe;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.SignedHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,6 +41,7 @@ final class RouteTable {
     private final List<Arc> unlistedArcs = new ArrayList<>();
     private final Map<String, Peer> peersByAddress = new LinkedHashMap<>();
     private @Nullable Topology topology;
+    private @Nullable SignedHistory signedHistory;
 
     RouteTable(List<String> seeds) {
         this.seeds = List.copyOf(seeds);
@@ -65,24 +68,51 @@ final class RouteTable {
 
     /** Applies {@code delta} if it continues the known history, or is the whole topology of one that supersedes it. */
     void applyDelta(TopologyDelta delta) {
-        if (topology != null
-                && delta.baseEpoch() == 0
-                && topology.divergesFrom(delta)
-                && Topology.create(delta).getHistory().supersedes(topology.getHistory())) {
-            topology = null;
-            routes.clear();
-            unlistedArcs.clear();
-        }
-        if (topology == null) {
+        if (topology == null || (delta.baseEpoch() == 0 && topology.divergesFrom(delta))) {
             adoptTopology(Topology.create(delta));
         } else if (topology.canApply(delta)) {
             adoptTopology(topology.apply(delta));
         }
     }
 
+    /** Returns why {@code peer}, which has named {@code clusterId} and {@code history}, cannot be used, or null. */
+    @Nullable
+    String describeMismatch(Peer peer, String clusterId, @Nullable History history) {
+        Topology known = getTopology();
+        if (!clusterId.equals(known.getClusterId())) {
+            return peer + " belongs to cluster " + clusterId + ", not " + known.getClusterId();
+        }
+        return history != null && history.divergesFrom(known.getHistory())
+                ? peer + " is on a history of the cluster that lacks epoch " + known.getEpoch()
+                        + " as this client has seen it"
+                : null;
+    }
+
+    /** A {@code candidate} that {@code isFresh} also replaces one of the same epoch, whose root token may have been retired. */
+    void offerSignedHistory(SignedHistory candidate, boolean isFresh) {
+        SignedHistory current = topology == null ? null : findSignedHistory();
+        long minEpoch = current == null ? 0 : current.history().epoch() + (isFresh ? 0 : 1);
+        if (candidate.history().epoch() >= minEpoch && isOnHistory(candidate.clusterId(), candidate.history())) {
+            signedHistory = candidate;
+        }
+    }
+
+    @Nullable
+    SignedHistory findSignedHistory() {
+        return signedHistory != null && isOnHistory(signedHistory.clusterId(), signedHistory.history())
+                ? signedHistory
+                : null;
+    }
+
     void adoptTopology(Topology newTopology) {
-        if (newTopology.getEpoch() <= getEpoch()) {
+        if (topology != null
+                && newTopology.getClusterId().equals(topology.getClusterId())
+                && !newTopology.isNewerThan(topology)) {
             return;
+        }
+        if (!isOnHistory(newTopology.getClusterId(), newTopology.getHistory())) {
+            routes.clear();
+            unlistedArcs.clear();
         }
         topology = newTopology;
         Set<String> addresses = new HashSet<>(seeds);
@@ -229,6 +259,11 @@ final class RouteTable {
                 .distinct()
                 .map(this::getPeer)
                 .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private boolean isOnHistory(String clusterId, History history) {
+        return topology == null
+                || (clusterId.equals(topology.getClusterId()) && !history.divergesFrom(topology.getHistory()));
     }
 
     private static boolean coversInterval(List<Arc> childArcs, int stripeIndex, Interval interval) {

@@ -15,6 +15,7 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
+import io.arcstore.protocol.SignedHistory;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
     private final Dispatcher dispatcher;
     private final RouteTable table;
+    private final IdentityCheck identityCheck;
     private final RouterContext context;
     private final SplitRootReader splitRootReader;
     private final long clientId;
@@ -48,6 +50,7 @@ public final class Router {
     public Router(Scheduler scheduler, RandomGenerator random, RequestSender sender, List<String> seeds) {
         this.dispatcher = new Dispatcher(scheduler, random, sender);
         this.table = new RouteTable(seeds);
+        this.identityCheck = new IdentityCheck(dispatcher, table);
         this.context =
                 new RouterContext(dispatcher, table, new HedgePolicy(), new ClusterMonitor(dispatcher, table, random));
         this.splitRootReader = new SplitRootReader(context, random);
@@ -59,9 +62,23 @@ public final class Router {
         dispatcher.onResponse(callId, response);
     }
 
-    /** Returns whether a queued request is still needed. If not, the caller drops it. */
-    public boolean confirmSending(long callId) {
-        return dispatcher.confirmSending(callId);
+    /** Delivers a response that its node has sent while it was on {@code history}, which is null if the node does not say. */
+    public void onResponse(long callId, Response response, @Nullable SignedHistory history) {
+        if (history != null) {
+            table.offerSignedHistory(history, /* isFresh= */ true);
+        }
+        onResponse(callId, history == null ? response : identityCheck.filterResponse(callId, response, history));
+    }
+
+    /** Returns whether the host must know the cluster of a node before it calls {@link #confirmSending} for {@code request}. */
+    public boolean needsClusterId(Request request) {
+        return identityCheck.needsClusterId(request);
+    }
+
+    /** Returns whether a queued request is still needed, and may go to the described node. If not, the caller drops it. */
+    public boolean confirmSending(
+            long callId, String nodeId, @Nullable String clusterId, @Nullable SignedHistory history) {
+        return dispatcher.confirmSending(callId) && identityCheck.admitAttempt(callId, nodeId, clusterId, history);
     }
 
     /** Reports that no byte of a request has left or will leave this process. */
@@ -87,7 +104,17 @@ public final class Router {
         dispatcher.close();
     }
 
-    /** Takes {@code topology} unless a newer one is known. */
+    /** Returns the proof of the latest epoch that a node has shown on the known history, or null. */
+    public @Nullable SignedHistory findSignedHistory() {
+        return table.findSignedHistory();
+    }
+
+    /** Takes the {@link #findSignedHistory} of another router, if it has a later epoch. */
+    public void adoptSignedHistory(SignedHistory history) {
+        table.offerSignedHistory(history, /* isFresh= */ false);
+    }
+
+    /** Takes {@code topology} if it is newer than the known one, supersedes it, or belongs to another cluster. */
     public void adoptTopology(Topology topology) {
         table.adoptTopology(topology);
     }

@@ -12,6 +12,7 @@ final class TopologyCall extends AnyNodeCall {
     private final RouteTable table;
     private final ClusterMonitor monitor;
     private final Consumer<Topology> onSuccess;
+    private final Consumer<ArcstoreException> onFailure;
 
     TopologyCall(
             Dispatcher dispatcher,
@@ -25,6 +26,12 @@ final class TopologyCall extends AnyNodeCall {
         this.table = table;
         this.monitor = monitor;
         this.onSuccess = onSuccess;
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    boolean acceptsDivergentHistory() {
+        return true;
     }
 
     @Override
@@ -33,16 +40,28 @@ final class TopologyCall extends AnyNodeCall {
     }
 
     @Override
+    boolean isClusterUnknown() {
+        return table.findTopology() == null;
+    }
+
+    @Override
     void onResult(Peer peer, Response response) {
-        if (response instanceof Response.TopologyResult result) {
-            monitor.acceptDelta(peer, result.delta());
-            String clusterId = table.getTopology().getClusterId();
-            if (result.delta().clusterId().equals(clusterId)) {
-                dispatcher.finish(this);
-                onSuccess.accept(table.getTopology());
-            } else {
-                skipPeer(peer + " belongs to cluster " + result.delta().clusterId() + ", not " + clusterId);
-            }
+        if (!(response instanceof Response.TopologyResult result)) {
+            return;
+        }
+        if (isClusterUnknown()) {
+            dispatcher.finish(this);
+            long timeoutNanos = Math.min(OTHER_SEEDS_TIMEOUT_NANOS, (deadlineNanos - dispatcher.getNanos()) / 2);
+            new SeedComparison(dispatcher, table, peer, Topology.create(result.delta()), onSuccess, onFailure)
+                    .start(timeoutNanos);
+            return;
+        }
+        monitor.acceptDelta(peer, result.delta());
+        if (peer.mismatchReason == null) {
+            dispatcher.finish(this);
+            onSuccess.accept(table.getTopology());
+        } else {
+            skipPeer(peer.mismatchReason);
         }
     }
 }

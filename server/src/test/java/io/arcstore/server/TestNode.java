@@ -32,20 +32,24 @@ public final class TestNode {
 
     /** Starts the node, and waits until it answers. */
     public TestNode(Member member, Path dataDirectory, List<String> seeds) {
+        this(member, dataDirectory, seeds, TOKEN);
+    }
+
+    public TestNode(Member member, Path dataDirectory, List<String> seeds, String rootToken) {
         address = member.address();
         runner = new NodeRunner(new NodeConfiguration(
                 member,
                 Addresses.resolveAddress(address),
                 dataDirectory,
                 seeds,
-                new NodeCredentials(List.of(TOKEN), null),
+                new NodeCredentials(List.of(rootToken), null),
                 256 << 20));
         termination = new FutureTask<>(() -> {
             runner.runNode();
             return true;
         });
         new Thread(termination).start();
-        client = ArcstoreClient.open(ClientOptions.of(List.of(address), TOKEN)
+        client = ArcstoreClient.open(ClientOptions.of(List.of(address), rootToken)
                 .withReadTimeout(TIMEOUT)
                 .withWriteTimeout(TIMEOUT));
         waitUntil(() -> sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus);
@@ -70,6 +74,10 @@ public final class TestNode {
 
     public Response sendRequest(Request request) {
         return client.callNode(address, request, TIMEOUT);
+    }
+
+    public boolean isRunning() {
+        return !termination.isDone();
     }
 
     public void stopNode() throws InterruptedException, ExecutionException {

@@ -4,6 +4,9 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
 import io.arcstore.server.gateway.Gateway;
 import io.arcstore.server.gateway.GatewayOptions;
 import io.arcstore.server.security.CredentialReloader;
@@ -11,6 +14,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,9 +57,17 @@ final class ReloadingClient implements AutoCloseable {
         if (options.token().equals(token)) {
             return;
         }
-        ArcstoreClient next = Gateway.openClient(options, eventLoops);
+        Topology known = client.findTopology();
+        ArcstoreClient next =
+                Gateway.openClient(known == null ? options : addMembersToSeeds(options, known), eventLoops);
         try {
-            next.fetchTopology();
+            Topology fetched = next.fetchTopology();
+            if (known != null && known.isNewerThan(fetched)) {
+                throw new ArcstoreException(
+                        ErrorCode.UNAVAILABLE,
+                        "a node has answered with epoch " + fetched.getEpoch() + ", which lacks the known epoch "
+                                + known.getEpoch());
+            }
         } catch (ArcstoreException refusal) {
             next.close();
             throw refusal;
@@ -67,5 +79,13 @@ final class ReloadingClient implements AutoCloseable {
         CompletableFuture.delayedExecutor(OLD_CLIENT_RETENTION_SECONDS, TimeUnit.SECONDS)
                 .execute(previous::close);
         LOG.info("The gateway uses its new token");
+    }
+
+    /** The configured seeds may all have left the cluster since the start. */
+    private static ClientOptions addMembersToSeeds(ClientOptions options, Topology topology) {
+        return options.withSeeds(
+                Stream.concat(topology.getCluster().members().stream().map(Member::address), options.seeds().stream())
+                        .distinct()
+                        .toList());
     }
 }

@@ -45,7 +45,7 @@ final class TlsConnections {
         try {
             ByteBuf hello = Unpooled.buffer();
             Frames.writeHello(
-                    new Hello.Peer(token, "test", "127.0.0.1:" + socket.getLocalPort(), "n1", true, 0), hello);
+                    new Hello.Peer(token, "test", "127.0.0.1:" + socket.getLocalPort(), "n1", true, 0, null), hello);
             hello.readBytes(socket.getOutputStream(), hello.readableBytes());
             DataInputStream input = new DataInputStream(socket.getInputStream());
             return Frames.HELLO_REPLY.decode(input.readNBytes(input.readInt())) instanceof HelloReply.Accepted;

@@ -13,15 +13,17 @@ public sealed interface Hello {
      *
      * @param requestClass null stands for {@link RequestClass#MIXED}
      * @param readTimeoutMillis how long the client waits for a read, or 0 if it does not say
+     * @param clusterId that of the topology that the client has, or null
      */
     @Tag(42908)
     record Client(
             String token,
             @OptionalField(1) @Nullable RequestClass requestClass,
-            @OptionalField(2) long readTimeoutMillis)
+            @OptionalField(2) long readTimeoutMillis,
+            @OptionalField(3) @Nullable String clusterId)
             implements Hello {
         public Client(String token) {
-            this(token, null, 0);
+            this(token, null, 0, null);
         }
 
         @Override
@@ -47,6 +49,7 @@ public sealed interface Hello {
      * @param targetNodeId the node that the sender expects; any other node refuses
      * @param isBulk whether the connection carries only snapshot chunks, which must not delay other messages
      * @param requiredVersion the protocol version below which the receiver refuses, before it reads any further frame
+     * @param clusterId that of the sender, or null; a node of another cluster refuses
      */
     @Tag(58791)
     record Peer(
@@ -55,7 +58,8 @@ public sealed interface Hello {
             String address,
             String targetNodeId,
             boolean isBulk,
-            @OptionalField(1) int requiredVersion)
+            @OptionalField(1) int requiredVersion,
+            @OptionalField(2) @Nullable String clusterId)
             implements Hello {
         @Override
         public String toString() {

@@ -1,6 +1,17 @@
 package io.arcstore.protocol.wire;
 
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SignedHistory;
+import org.jspecify.annotations.Nullable;
 
-/** The response to the {@link RequestFrame} with the same {@code callId}. Responses arrive in any order. */
-public record ResponseFrame(long callId, Response response) {}
+/**
+ * The response to the {@link RequestFrame} with the same {@code callId}. Responses arrive in any order.
+ *
+ * @param history that of the node when it sent the frame. It is null if it is the same as for the previous frame of the connection,
+ *     before the node belongs to a cluster, and from a node below format version 6.
+ */
+public record ResponseFrame(
+        long callId,
+        Response response,
+        @OptionalField(1) @Nullable SignedHistory history) {}

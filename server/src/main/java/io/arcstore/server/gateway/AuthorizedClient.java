@@ -66,6 +66,12 @@ record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements A
     }
 
     @Override
+    public @Nullable Topology findTopology() {
+        token.requireClusterWide(Role.READ);
+        return delegate.findTopology();
+    }
+
+    @Override
     public CompletableFuture<AccessToken> resolveTokenAsync(String otherToken, long minEpoch) {
         return delegate.resolveTokenAsync(otherToken, minEpoch);
     }

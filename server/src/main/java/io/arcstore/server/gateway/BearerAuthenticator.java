@@ -103,19 +103,20 @@ final class BearerAuthenticator {
             long requestNanos = System.nanoTime();
             FetchedTopology previous = latest;
             pendingFetch = client.fetchTopologyAsync().thenApply(fetched -> {
-                Topology newest = previous != null && previous.topology().getEpoch() > fetched.getEpoch()
-                        ? previous.topology()
-                        : fetched;
-                Map<String, AccessToken> tokens = previous != null
-                                && previous.topology().getCluster().updatedEpoch()
-                                        == newest.getCluster().updatedEpoch()
+                Map<String, AccessToken> tokens = previous != null && hasSameTokens(previous.topology(), fetched)
                         ? previous.tokensByDigest()
                         : new ConcurrentHashMap<>();
-                FetchedTopology result = new FetchedTopology(newest, requestNanos, tokens);
+                FetchedTopology result = new FetchedTopology(fetched, requestNanos, tokens);
                 latest = result;
                 return result;
             });
         }
         return pendingFetch;
+    }
+
+    /** After a recovery on old disks, an epoch occurs for a second time. */
+    private static boolean hasSameTokens(Topology topology, Topology other) {
+        return topology.getCluster().updatedEpoch() == other.getCluster().updatedEpoch()
+                && topology.getHistory().getRecoveryId() == other.getHistory().getRecoveryId();
     }
 }

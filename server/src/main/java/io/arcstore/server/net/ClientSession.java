@@ -7,6 +7,7 @@ import io.arcstore.node.port.RequestHandler;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SignedHistory;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
@@ -52,6 +53,7 @@ final class ClientSession implements Session, ReplyChannel {
     private final ClientConcurrency.Client activity;
     private final RequestScheduler.ConnectionQueue queue;
     private @Nullable Reservation largeFrameReservation;
+    private @Nullable SignedHistory sentHistory;
 
     /** What all client sessions of a node have in common. */
     record Shared(
@@ -224,7 +226,10 @@ final class ClientSession implements Session, ReplyChannel {
                 && !(requestClass == RequestClass.SMALL && errorResponse.code() == ErrorCode.TOO_LARGE)) {
             shared.metrics().countError(errorResponse.code().name());
         }
-        ResponseFrame frame = new ResponseFrame(callId, version.downgradeResponse(response));
+        SignedHistory history = authorizer.signHistory();
+        ResponseFrame frame = new ResponseFrame(
+                callId, version.downgradeResponse(response), Objects.equals(history, sentHistory) ? null : history);
+        sentHistory = history;
         connection.send(output -> Frames.writeFrame(Frames.RESPONSE, frame, output));
         connection.flushIfLarge();
     }

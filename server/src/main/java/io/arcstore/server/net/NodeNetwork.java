@@ -165,6 +165,7 @@ public final class NodeNetwork {
         public void onFrame(ByteBuf body) {
             try {
                 Frames.VersionedHello offer = Frames.readHello(body);
+                requireSameCluster(offer.hello());
                 ConnectionVersion version = ConnectionVersion.negotiate(offer, getNode());
                 acceptHello(offer.hello(), version);
                 sendReply(version.createReply(self.id()));
@@ -172,6 +173,29 @@ public final class NodeNetwork {
                 refuseHello(ErrorCode.INVALID_REQUEST, String.valueOf(failure.getMessage()));
             } catch (ArcstoreException refusal) {
                 refuseHello(refusal.getCode(), String.valueOf(refusal.getMessage()));
+            }
+        }
+
+        /** Precedes the check of the token, because a client takes UNAUTHENTICATED for the final answer of its own cluster. */
+        private void requireSameCluster(Hello hello) {
+            Topology topology = getNode().getTopology();
+            boolean isOtherCluster = switch (hello) {
+                case Hello.Client client
+                when client.clusterId() != null ->
+                    topology == null
+                            ? !credentials.isRootToken(client.token())
+                            : !topology.getClusterId().equals(client.clusterId());
+                case Hello.Peer peer
+                when peer.clusterId() != null ->
+                    topology != null && !topology.getClusterId().equals(peer.clusterId());
+                default -> false;
+            };
+            if (isOtherCluster) {
+                throw new ArcstoreException(
+                        ErrorCode.UNAVAILABLE,
+                        topology == null
+                                ? "the node belongs to no cluster yet"
+                                : "the node belongs to another cluster");
             }
         }
 

@@ -2,6 +2,7 @@ package io.arcstore.server.net;
 
 import io.arcstore.client.Addresses;
 import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.ReplyChannel;
@@ -135,9 +136,18 @@ final class PeerTransport implements Transport {
             return null;
         }
         int requiredVersion = ConnectionVersion.getClusterVersion(node.get()).required();
+        Topology topology = node.get().getTopology();
+        String clusterId = topology == null ? null : topology.getClusterId();
         return openConnection(
                 address,
-                new Hello.Peer(credentials.getPresentedToken(), nodeId, ownAddress, peerId, isBulk, requiredVersion),
+                new Hello.Peer(
+                        credentials.getPresentedToken(),
+                        nodeId,
+                        ownAddress,
+                        peerId,
+                        isBulk,
+                        requiredVersion,
+                        clusterId),
                 session,
                 reason -> connections.logWarning("cannot dial peer " + peerId + ": " + reason));
     }

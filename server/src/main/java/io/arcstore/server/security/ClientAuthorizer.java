@@ -15,6 +15,7 @@ import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.SignedHistory;
 import io.arcstore.protocol.StatisticsRequest;
 import java.util.List;
 import java.util.function.Function;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which requests one client connection may make. A revocation applies to open connections too. */
 public final class ClientAuthorizer {
+    private static final int SIGNED_HISTORY_VERSION = 6;
+
     private final String tokenText;
     private final NodeCredentials credentials;
     private final Supplier<@Nullable Topology> topologySupplier;
@@ -77,7 +80,15 @@ public final class ClientAuthorizer {
             case Request.GetTopology _, CredentialRequest.ResolveToken _ -> {}
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
-            case Request.ReportHistory _ -> current.requireClusterWide(Role.WRITE);
+            case Request.ReportHistory report -> {
+                current.requireClusterWide(Role.WRITE);
+                if (current.role() != Role.ADMIN && !credentials.isSignedReport(report) && !needsNoSignature(report)) {
+                    throw new ArcstoreException(
+                            ErrorCode.INVALID_REQUEST,
+                            "no node of this cluster has signed the reported history of epoch "
+                                    + report.history().epoch());
+                }
+            }
             case PartitionRequest _,
                     RepairRequest _,
                     StatisticsRequest _,
@@ -93,6 +104,20 @@ public final class ClientAuthorizer {
     /** Returns {@code response} without what the token may not learn. */
     public Response filterResponse(Response response) {
         return token.role() == Role.ADMIN ? response : ResponseFilter.redactResponse(response, scope);
+    }
+
+    /** Returns the history of the node for the client, or null before the node belongs to a cluster. */
+    public @Nullable SignedHistory signHistory() {
+        Topology topology = topologySupplier.get();
+        return topology == null ? null : credentials.signHistory(topology);
+    }
+
+    /** Older releases have no signatures. Until the finalization their reports can delay a recovery, but stop no node that serves. */
+    private boolean needsNoSignature(Request.ReportHistory report) {
+        Topology topology = topologySupplier.get();
+        return topology != null
+                && topology.getCluster().getVersion().enabled() < SIGNED_HISTORY_VERSION
+                && !report.history().divergesFrom(topology.getHistory());
     }
 
     /** A node routes by {@code root}, so an unrelated one would let the client probe for the boundaries of arcs. */

@@ -6,11 +6,15 @@ import io.arcstore.client.ClientOptions;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.History;
 import io.arcstore.model.TokenText;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.CredentialResponse;
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SignedHistory;
+import io.arcstore.protocol.wire.Codec;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.security.GeneralSecurityException;
@@ -29,6 +33,9 @@ public final class NodeCredentials {
     private final @Nullable ServerTls tls;
     private final AtomicLong tokenRevocationCount = new AtomicLong();
     private volatile List<String> rootTokens;
+    private volatile @Nullable CachedSignature cachedSignature;
+
+    private record CachedSignature(Topology topology, String rootToken, SignedHistory history) {}
 
     /**
      * Creates the credentials that a node starts with.
@@ -107,12 +114,32 @@ public final class NodeCredentials {
 
     /** Returns a proof that a holder of the root token of {@code clusterId} is at {@code address}. It does not reveal the token. */
     public String signAddress(String clusterId, String address) {
-        return computeSignature(getPresentedToken(), clusterId, address);
+        return computeSignature(getPresentedToken(), encodeAddress(clusterId, address));
     }
 
     public boolean isSignedAddress(String clusterId, String address, String signature) {
-        return rootTokens.stream()
-                .anyMatch(rootToken -> TokenText.isEqual(signature, computeSignature(rootToken, clusterId, address)));
+        return isSigned(encodeAddress(clusterId, address), signature);
+    }
+
+    /** Returns the history of {@code topology}, with the proof that a node has been on it. */
+    SignedHistory signHistory(Topology topology) {
+        CachedSignature cached = cachedSignature;
+        String rootToken = getPresentedToken();
+        if (cached == null
+                || !cached.topology().equals(topology)
+                || !cached.rootToken().equals(rootToken)) {
+            String signature =
+                    computeSignature(rootToken, encodeHistory(topology.getClusterId(), topology.getHistory()));
+            cached = new CachedSignature(
+                    topology, rootToken, new SignedHistory(topology.getClusterId(), topology.getHistory(), signature));
+            cachedSignature = cached;
+        }
+        return cached.history();
+    }
+
+    boolean isSignedReport(Request.ReportHistory report) {
+        return report.signature() != null
+                && isSigned(encodeHistory(report.clusterId(), report.history()), report.signature());
     }
 
     /** Like {@link TokenText#resolveToken}, for the root tokens too. */
@@ -120,17 +147,30 @@ public final class NodeCredentials {
         return isRootToken(text) ? AccessToken.ROOT : TokenText.resolveToken(text, topology);
     }
 
-    private static String computeSignature(String rootToken, String clusterId, String address) {
+    private static byte[] encodeAddress(String clusterId, String address) {
+        return (clusterId + "\n" + address).getBytes(UTF_8);
+    }
+
+    private static byte[] encodeHistory(String clusterId, History history) {
+        return Codec.of(SignedHistory.class).encode(new SignedHistory(clusterId, history, ""));
+    }
+
+    private boolean isSigned(byte[] message, String signature) {
+        return rootTokens.stream()
+                .anyMatch(rootToken -> TokenText.isEqual(signature, computeSignature(rootToken, message)));
+    }
+
+    private static String computeSignature(String rootToken, byte[] message) {
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(rootToken.getBytes(UTF_8), mac.getAlgorithm()));
-            return HexFormat.of().formatHex(mac.doFinal((clusterId + "\n" + address).getBytes(UTF_8)));
+            return HexFormat.of().formatHex(mac.doFinal(message));
         } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("every JDK has HmacSHA256", exception);
         }
     }
 
-    private boolean isRootToken(String text) {
+    public boolean isRootToken(String text) {
         return rootTokens.stream().anyMatch(rootToken -> TokenText.isEqual(text, rootToken));
     }
 

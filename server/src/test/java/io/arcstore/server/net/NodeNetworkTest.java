@@ -155,6 +155,17 @@ class NodeNetworkTest {
     }
 
     @Test
+    void peerOfAnotherClusterIsRefused() throws IOException {
+        initializeCluster();
+
+        assertThat(exchangeHellos(
+                        openSocket(),
+                        Release.CURRENT.formatVersion(),
+                        new Hello.Peer(TOKEN, "n2", address, "n1", false, 0, "other")))
+                .isEqualTo(new HelloReply.Refused(ErrorCode.UNAVAILABLE, "the node belongs to another cluster"));
+    }
+
+    @Test
     void connectionUsesTheNewestVersionOfBothSidesUnlessANodeRequiresMore() throws IOException {
         int current = Release.CURRENT.formatVersion();
 
@@ -311,7 +322,7 @@ class NodeNetworkTest {
         Position root = PositionCodec.encode(Coordinate.parse("users/1"), RootDepths.DEFAULT);
         Arc arc = client.fetchTopology().getArcIndex().findContaining(root);
         Socket socket = openSocket();
-        exchangeHellos(socket, Release.CURRENT.formatVersion(), new Hello.Client(TOKEN, RequestClass.SMALL, 0));
+        exchangeHellos(socket, Release.CURRENT.formatVersion(), new Hello.Client(TOKEN, RequestClass.SMALL, 0, null));
 
         assertThat(callNode(socket, new Request.Read(arc.id(), arc.getEpoch(), root, List.of(Scan.ofDocument(root)))))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
@@ -356,7 +367,7 @@ class NodeNetworkTest {
     }
 
     private Hello createPeerHello(int requiredVersion) {
-        return new Hello.Peer(TOKEN, "n2", address, "n1", false, requiredVersion);
+        return new Hello.Peer(TOKEN, "n2", address, "n1", false, requiredVersion, null);
     }
 
     private static HelloReply exchangeHellos(Socket socket, int version, Hello hello) throws IOException {

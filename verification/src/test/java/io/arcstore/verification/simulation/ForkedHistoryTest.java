@@ -129,12 +129,39 @@ class ForkedHistoryTest {
     }
 
     @Test
+    void clientThatHasSeenALaterEpochGetsNoAnswerFromAForkThatIgnoresItsReports() {
+        moveArc(1, OLD_NODES);
+        cluster.runFor(60 * SECOND);
+        cluster.getNodes().forEach(node -> oldDisks.put(node.getId(), node.copyDisk()));
+        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+        SimulatedClient reader = cluster.createClient();
+        SimulatedClient writer = cluster.createClient();
+        writer.put(PROFILE, "\"newest\"").awaitValue();
+        reader.awaitJson(PROFILE);
+
+        cluster.getNetwork().holdMessages(envelope -> envelope.message() instanceof Request.ReportHistory);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(node -> node.restoreDisk(oldDisks.get(node.getId())));
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.runFor(30 * SECOND);
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"new\"");
+        // Any answer ends the state in which a node gets only requests for its topology.
+        callEveryNode(reader, new Request.GetNodeStatus());
+        callEveryNode(writer, new Request.GetNodeStatus());
+
+        assertThat(reader.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(writer.put(PROFILE, "\"forked\"").awaitCompletion().findErrorCode())
+                .isIn(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
     void operatorOverridesAReportedHistoryWhateverItsTime() {
         History.Recovery recovery = new History.Recovery(1, 1, 1, Long.MAX_VALUE, true);
         SimulatedClient client = cluster.createClient();
         callEveryNode(
                 client,
-                new Request.ReportHistory(cluster.getTopology().getClusterId(), new History(1, List.of(recovery))));
+                new Request.ReportHistory(
+                        cluster.getTopology().getClusterId(), new History(1, List.of(recovery)), null));
         assertThat(client.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
 
         callEveryNode(client, new Request.DeclareNodesLost(List.of()));

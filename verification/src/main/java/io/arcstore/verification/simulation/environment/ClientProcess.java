@@ -1,14 +1,17 @@
 package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SignedHistory;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.routing.Router;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,12 +105,15 @@ public final class ClientProcess {
         }
 
         private void sendResponse(long callId, Response response) {
+            Topology topology = Objects.requireNonNull(server).getEndpoint().getTopology();
+            SignedHistory history =
+                    topology == null ? null : new SignedHistory(topology.getClusterId(), topology.getHistory(), "");
             transmit(
                     nodeId,
                     id,
                     RESPONSE_CODEC,
                     response,
-                    received -> runIfOpen(() -> router.onResponse(callId, received)));
+                    received -> runIfOpen(() -> router.onResponse(callId, received, history)));
         }
 
         private void sendReset() {

@@ -1,0 +1,109 @@
+package io.arcstore.server;
+
+import static io.arcstore.server.TestNode.TIMEOUT;
+import static io.arcstore.server.TestNode.TOKEN;
+import static io.arcstore.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.AccessToken;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.History;
+import io.arcstore.model.Member;
+import io.arcstore.model.Role;
+import io.arcstore.model.TokenText;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.storage.log.SharedMemoryFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a client with the write role can report about the history of the cluster. */
+@Timeout(value = 120, unit = TimeUnit.SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HistoryReportTest {
+    private String clusterId;
+    private TestNodes nodes;
+    private List<Member> members;
+    private ArcstoreClient writer;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void createCluster() throws Exception {
+        nodes = new TestNodes(directory);
+        members = TestNodes.createMembers(1);
+        clusterId = nodes.getClusterId("current");
+        nodes.createCluster("current", members, TOKEN);
+        writer = nodes.connectClient(members, createToken("a"));
+        writer.put("users/1", new byte[] {'1'});
+    }
+
+    @AfterEach
+    void stopNodes() throws Exception {
+        nodes.stopAll();
+    }
+
+    @Test
+    void inventedHistoryIsRefusedAndLeavesNoEvidence() {
+        History divergent = new History(1, List.of(new History.Recovery(1, 7, 1, Long.MAX_VALUE, true)));
+        for (History history : List.of(divergent, new History(1000, List.of()))) {
+            for (String signature : new String[] {null, "0".repeat(64)}) {
+                assertThat(writer.callNode("n1", new Request.ReportHistory(clusterId, history, signature), TIMEOUT))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST);
+            }
+        }
+
+        assertThat(describeEvidence()).isEmpty();
+        assertThat(writer.get("users/1")).isPresent();
+    }
+
+    @Test
+    void historyThatANodeHasSignedIsEvidenceAgainstAnOldDisk() throws Exception {
+        Member member = members.getFirst();
+        nodes.stopNode(member);
+        assertThat(new ProcessBuilder("cp", "-a", "current", "copy")
+                        .directory(directory.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+        nodes.startNode("current", member, List.of(), TOKEN);
+        createToken("b");
+        writer.fetchTopology();
+        nodes.stopNode(member);
+        Files.deleteIfExists(new SharedMemoryFile(Path.of("/dev/shm"), member.id()).getFile(clusterId));
+
+        nodes.startNode("copy", member, List.of(), TOKEN);
+
+        waitUntil(() -> !describeEvidence().isEmpty());
+        assertThat(describeEvidence())
+                .anyMatch(reason ->
+                        reason.contains("epoch " + writer.findTopology().getEpoch()));
+    }
+
+    private String createToken(String hexDigit) {
+        String secret = hexDigit.repeat(64);
+        AccessToken token = new AccessToken(hexDigit, TokenText.computeDigest(secret), Role.WRITE, List.of(), false);
+        Response response = nodes.getNode(members.getFirst())
+                .getClient()
+                .callController(new ControllerRequest.CreateToken(token), TIMEOUT);
+        return TokenText.formatToken(
+                response.requireType(ControllerResponse.Committed.class).epoch(), secret);
+    }
+
+    private List<String> describeEvidence() {
+        Response.NodeStatus status = nodes.getNode(members.getFirst())
+                .sendRequest(new Request.GetNodeStatus())
+                .requireType(Response.NodeStatus.class);
+        return status.stalenessEvidence().describeAgainst(status.epoch());
+    }
+}

@@ -1,0 +1,122 @@
+package io.arcstore.server;
+
+import static io.arcstore.server.TestNode.TIMEOUT;
+import static io.arcstore.server.TestNode.TOKEN;
+import static io.arcstore.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
+import io.arcstore.protocol.ReplicaStatus;
+import io.arcstore.protocol.Request;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The address of a lost member is given to a node of another cluster. */
+@Timeout(value = 120, unit = TimeUnit.SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReusedAddressTest {
+    private static final String OTHER_TOKEN = "the-root-token-of-the-other-cluster";
+    private static final int ROOT_COUNT = 40;
+    private static final byte[] JSON = {'1'};
+
+    private TestNodes nodes;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        nodes = new TestNodes(directory);
+    }
+
+    @AfterEach
+    void stopNodes() throws Exception {
+        nodes.stopAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TOKEN, OTHER_TOKEN})
+    void clientsUseOnlyTheirOwnCluster(String otherToken) throws Exception {
+        List<Member> members = TestNodes.createMembers(3);
+        nodes.createCluster("own", members, TOKEN);
+        ArcstoreClient client = nodes.connectClient(members, TOKEN);
+        for (int index = 0; index < ROOT_COUNT; index++) {
+            client.put("users/" + index + "/profile", JSON);
+        }
+        waitUntil(() -> client.getStatus().nodes().stream()
+                .allMatch(node -> node.getReplicas().stream().allMatch(ReplicaStatus::isVoter)));
+        nodes.stopNode(members.getLast());
+        nodes.createCluster("other", List.of(members.getLast()), otherToken);
+
+        for (int index = 0; index < ROOT_COUNT; index++) {
+            assertThat(client.get("users/" + index + "/profile")).isPresent();
+            client.put("users/" + index + "/cart", JSON);
+        }
+
+        assertThat(countDocuments(client)).isEqualTo(2 * ROOT_COUNT);
+        assertThat(countDocuments(nodes.getNode(members.getLast()).getClient())).isZero();
+        assertThat(client.callNode("n3", new Request.DeclareNodesLost(List.of()), TIMEOUT))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        for (int count = 0; count < 20; count++) {
+            try (ArcstoreClient newClient = nodes.connectClient(members, TOKEN)) {
+                assertThat(newClient.findTopology().getClusterId()).isEqualTo(nodes.getClusterId("own"));
+            }
+        }
+    }
+
+    @Test
+    void clientThatOutlivesItsClusterNamesTheNewOneAndWritesNothing() throws Exception {
+        List<Member> members = TestNodes.createMembers(1);
+        nodes.createCluster("first", members, TOKEN);
+        try (ArcstoreClient client = ArcstoreClient.connect(ClientOptions.of(TestNodes.listAddresses(members), TOKEN)
+                .withReadTimeout(TIMEOUT)
+                .withWriteTimeout(Duration.ofSeconds(3)))) {
+            nodes.stopNode(members.getFirst());
+            nodes.createCluster("second", members, TOKEN);
+
+            assertThatThrownBy(() -> client.put("users/1", JSON))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+                    .hasMessageContaining("belongs to another cluster");
+        }
+        assertThat(countDocuments(nodes.connectClient(members, TOKEN))).isZero();
+    }
+
+    @Test
+    void seedsOfUnrelatedClustersAreRefused() throws Exception {
+        List<Member> members = TestNodes.createMembers(2);
+        nodes.createCluster("first", members.subList(0, 1), TOKEN);
+        nodes.createCluster("second", members.subList(1, 2), TOKEN);
+
+        assertThatThrownBy(() -> nodes.connectClient(members, TOKEN))
+                .hasMessageContainingAll("cluster first", "cluster second");
+    }
+
+    @Test
+    void largeCallsUseTheTopologyOfConnectAfterTheSeedHasStopped() throws Exception {
+        List<Member> members = TestNodes.createMembers(3);
+        nodes.createCluster("own", members, TOKEN);
+        ArcstoreClient observer = nodes.connectClient(members, TOKEN);
+        waitUntil(() -> observer.getStatus().nodes().stream()
+                .allMatch(node -> node.getReplicas().stream().allMatch(ReplicaStatus::isVoter)));
+        ArcstoreClient client = nodes.connectClient(List.of(members.getLast()), TOKEN);
+        nodes.stopNode(members.getLast());
+
+        assertThat(countDocuments(client)).isZero();
+    }
+
+    private static int countDocuments(ArcstoreClient client) {
+        AtomicInteger count = new AtomicInteger();
+        client.export(null, _ -> count.incrementAndGet());
+        return count.get();
+    }
+}
