@@ -73,6 +73,6 @@ With `pread` failing with `EIO` for one 4 KiB page (a preloaded library), a scan
 ## Limits
 
 - The salvage of a table in level 0 scans the whole store twice, about 9 s per GB here, without compactions. The Java binding cannot list a table's tombstones, which would avoid that.
-- A read error that lasts through a salvage is taken as permanent. Nothing reads the table in `damaged/` again.
+- A read error that lasts through a salvage leaves its marks. Only [an accepted loss](readable-blocks-of-damaged-tables.md) reads the table in `damaged/` again.
 - The last record of the manifest has no copy for some milliseconds. A crash then, and damage to that record, quarantines the store.
 - A table that was damaged before it got its copy, as in a directory of format 2 or on a full disk, has no such protection.

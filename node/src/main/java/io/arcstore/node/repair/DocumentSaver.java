@@ -2,6 +2,8 @@ package io.arcstore.node.repair;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.protocol.RepairRequest;
@@ -33,7 +35,7 @@ final class DocumentSaver {
         this.files = files;
     }
 
-    /** Saves what the store holds: in a replica of any age, in a retained range, or under a mark. */
+    /** Saves what the store holds: in a replica of any age, in a retained range, under a mark, or in a damaged table. */
     void saveIntervals(RepairRequest.SaveIntervals request, Consumer<Response> responder) {
         store.readSnapshot(view -> runFileTask(() -> appendDocuments(view, request)), responder);
     }
@@ -57,11 +59,23 @@ final class DocumentSaver {
         String name = "documents-arc" + request.arcId() + "-" + request.fileId();
         List<SavedFiles.Line> lines = new ArrayList<>();
         long byteCount = 0;
-        for (Interval interval : request.intervals()) {
-            try (DocumentCursor cursor = view.openCursorIgnoringMarks(request.keyPrefix(), interval)) {
-                while (cursor.advance() != null) {
+        List<Interval> intervals = IntervalSet.copyOf(request.intervals()).toList();
+        if (intervals.isEmpty()) {
+            return new Response.Done();
+        }
+        // One cursor serves all intervals, because each new one must search for the ends of the damaged blocks.
+        Interval hull =
+                new Interval(intervals.getFirst().start(), intervals.getLast().end());
+        try (DocumentCursor cursor = view.openCursorIgnoringMarks(request.keyPrefix(), hull)) {
+            Position position = cursor.advance();
+            for (Interval interval : intervals) {
+                if (position != null && position.isBefore(interval.start())) {
+                    cursor.skipTo(interval.start());
+                    position = cursor.advance();
+                }
+                for (; position != null && position.isBefore(interval.end()); position = cursor.advance()) {
                     StoredDocument document = cursor.getDocument();
-                    lines.add(new SavedFiles.Line(document.position(), "document", document.json()));
+                    lines.add(new SavedFiles.Line(position, "document", document.json()));
                     byteCount += document.getByteCount();
                     if (byteCount >= MAX_APPEND_BYTES) {
                         files.appendLines(name, false, lines);

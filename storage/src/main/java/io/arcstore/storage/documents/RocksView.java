@@ -22,7 +22,7 @@ final class RocksView implements StoreView, AutoCloseable {
     private final RocksDatabase database;
     private final @Nullable Consumer<KeyRange> tombstoneListener;
     private final Map<RootKey, List<Interval>> emptyIntervalsByRoot;
-    private final List<RocksCursor> cursors = new ArrayList<>();
+    private final List<DocumentCursor> cursors = new ArrayList<>();
     private @Nullable PrefetchedRange prefetched;
 
     RocksView(SharedSnapshot snapshot, @Nullable Consumer<KeyRange> tombstoneListener) {
@@ -86,7 +86,10 @@ final class RocksView implements StoreView, AutoCloseable {
 
     @Override
     public DocumentCursor openCursorIgnoringMarks(int keyPrefix, Interval interval) {
-        return openRocksCursor(keyPrefix, interval, false);
+        DocumentCursor cursor = new ReadableVersionCursor(
+                database, new KeyRange(keyPrefix, interval), openRocksCursor(keyPrefix, interval, false));
+        cursors.add(cursor);
+        return cursor;
     }
 
     @Override
@@ -108,7 +111,7 @@ final class RocksView implements StoreView, AutoCloseable {
 
     @Override
     public void close() {
-        cursors.forEach(RocksCursor::close);
+        cursors.forEach(DocumentCursor::close);
     }
 
     private DamageMarks getMarks() {

@@ -31,6 +31,8 @@ final class Salvager implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Salvager.class);
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final String RETENTION_DIRECTORY_NAME = "damaged";
+
     /** Stands for the table of an error that names none. */
     private static final String UNKNOWN_TABLE = "";
 
@@ -47,8 +49,13 @@ final class Salvager implements AutoCloseable {
         this.database = database;
         this.writer = writer;
         this.dispatcher = dispatcher;
-        retentionDirectory = database.getDirectory().resolve("damaged");
+        retentionDirectory = database.getDirectory().resolve(RETENTION_DIRECTORY_NAME);
         salvageThread = new WorkerPool("arcstore-salvage", 1, dispatcher);
+    }
+
+    /** Returns the tables that were removed from {@code database}, and are kept while it has marks. */
+    static List<Path> listRemovedTables(RocksDatabase database) throws IOException {
+        return DurableFiles.listFiles(database.getDirectory().resolve(RETENTION_DIRECTORY_NAME), "*.damaged");
     }
 
     /** Starts the salvage of the table that caused {@code exception}. Any thread may call it. */

@@ -9,6 +9,7 @@ import io.arcstore.storage.encoding.RecordCodec;
 import io.arcstore.storage.integrity.TableFile;
 import io.arcstore.storage.integrity.TableReader;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -152,7 +153,8 @@ final class TableSalvage {
             List<DamageSkippingScan<?>> tableScans = new ArrayList<>();
             for (TableFile table : tables) {
                 boolean isOnlyCause = failedTableNames.equals(Set.of(table.getName()));
-                TableReader reader = table.keys().overlaps(span) && !isOnlyCause ? openUnlessDamaged(table) : null;
+                TableReader reader =
+                        table.keys().overlaps(span) && !isOnlyCause ? openUnlessDamaged(table.path()) : null;
                 if (reader != null) {
                     var scan = new DamageSkippingScan<>(
                             () -> reader.openIterator(options), SstFileReaderIterator::key, span, cancellationCheck);
@@ -250,9 +252,9 @@ final class TableSalvage {
         }
     }
 
-    private static @Nullable TableReader openUnlessDamaged(TableFile table) throws RocksDBException {
+    static @Nullable TableReader openUnlessDamaged(Path table) throws RocksDBException {
         try {
-            return new TableReader(table.path());
+            return new TableReader(table);
         } catch (RocksDBException exception) {
             RocksErrors.throwUnlessDamage(exception);
             return null;

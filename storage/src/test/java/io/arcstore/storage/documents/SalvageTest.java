@@ -186,6 +186,40 @@ class SalvageTest {
         assertThat(store.listPositionsIgnoringMarks(0)).hasSize(DOCUMENT_COUNT);
     }
 
+    /** The filter of the missing table has false positives, whose documents are marked although an intact block has them. */
+    @Test
+    void intactBlocksOfARemovedTableStayReadableUnderTheMarksOfAnother() throws IOException {
+        store.writeChanges(IntStream.concat(IntStream.of(0), IntStream.range(DOCUMENT_COUNT, DOCUMENT_COUNT + 99))
+                .mapToObj(child -> store.createPut(0, encodeChild(0, child), 40))
+                .toList());
+        store.flushStore();
+        TableFile newTable = store.listTables(false).getLast();
+        store.close();
+        store.emptySidecar(newTable.path());
+        Files.delete(newTable.path());
+        TestFiles.flipBit(baseTable.path(), 0, 0);
+        store.restartStore();
+
+        store.verifyFiles();
+
+        assertThat(store.countLostDocuments()).isGreaterThan(100 + DOCUMENTS_PER_BLOCK);
+        assertThat(store.listPositionsIgnoringMarks(0))
+                .containsSequence(IntStream.range(DOCUMENTS_PER_BLOCK, DOCUMENT_COUNT)
+                        .mapToObj(child -> encodeChild(0, child))
+                        .toList());
+    }
+
+    @Test
+    void blockWhoseReadErrorEndsAfterTheSalvageIsReadableUnderItsMark() throws IOException {
+        TestFiles.flipBit(baseTable.path(), 1_000_000, 0);
+        store.verifyFiles();
+        assertThat(store.listPositionsIgnoringMarks(0)).hasSizeLessThan(DOCUMENT_COUNT);
+
+        TestFiles.flipBit(directory.resolve("damaged/" + baseTable.getName() + ".damaged"), 1_000_000, 0);
+
+        assertThat(store.listPositionsIgnoringMarks(0)).hasSize(DOCUMENT_COUNT);
+    }
+
     @Test
     void markLeavesOutTheAbsentKeysOfThePreviousBlock() throws IOException {
         List<PutDocument> puts = IntStream.of(1, 5)
