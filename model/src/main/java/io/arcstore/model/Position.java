@@ -80,19 +80,9 @@ public record Position(byte[] bytes) implements Comparable<Position> {
         return compareTo(other.bytes, 0, other.bytes.length);
     }
 
-    /** Compares with the position in a range of {@code array}. It compares eight bytes at a time. */
+    /** Compares with the position in a range of {@code array}. */
     public int compareTo(byte[] array, int start, int end) {
-        int lastOffset = Math.min(bytes.length, end - start) - Long.BYTES;
-        for (int offset = 0; ; offset = Math.min(offset + Long.BYTES, lastOffset)) {
-            long word = (long) BIG_ENDIAN_LONG.get(bytes, offset);
-            long otherWord = (long) BIG_ENDIAN_LONG.get(array, start + offset);
-            if (word != otherWord) {
-                return Long.compareUnsigned(word, otherWord);
-            }
-            if (offset == lastOffset) {
-                return bytes.length - (end - start);
-            }
-        }
+        return Arrays.compareUnsigned(bytes, 0, bytes.length, array, start, end);
     }
 
     @Override
