@@ -15,6 +15,9 @@ import java.util.List;
 public record IdempotencyKey(long keyHash, long requestHash) {
     public static final int MAX_CHARACTERS = 255;
 
+    /** The format version from which keys expire by logged ticks, and the partitions of a transaction record them. */
+    public static final int FORMAT_VERSION = 6;
+
     public static IdempotencyKey compute(String key, List<Mutation> mutations) {
         if (key.isEmpty() || key.length() > MAX_CHARACTERS) {
             throw new ArcstoreException(

@@ -4,6 +4,7 @@ import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 
@@ -51,7 +52,12 @@ public sealed interface PartitionRequest extends Request {
      * is evaluating. Without {@code writes}, it only asks for the answer to an earlier request, and may get NOT_FOUND.
      */
     @Tag(32328)
-    record PrepareParticipant(long arcId, Extent extent, TransactionId id, List<List<Mutation>> writes)
+    record PrepareParticipant(
+            long arcId,
+            Extent extent,
+            TransactionId id,
+            List<List<Mutation>> writes,
+            @OptionalField(1) @Since(6) List<TransactionKey> keys)
             implements PartitionRequest {}
 
     /** The second phase of a transaction. */

@@ -19,6 +19,7 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.TransactionId;
+import io.arcstore.protocol.TransactionKey;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,9 +88,10 @@ public final class CrossArcService implements ReadService.CrossArcReader {
                     long arcId,
                     Extent extent,
                     TransactionId id,
-                    List<List<Mutation>> writes) ->
+                    List<List<Mutation>> writes,
+                    List<TransactionKey> keys) ->
                 participant.proposeStep(
-                        arcId, id.root(), request, new Command.PrepareTransaction(id, extent, writes), responder);
+                        arcId, id.root(), request, new Command.PrepareTransaction(id, extent, writes, keys), responder);
             case PartitionRequest.FinishParticipant(long arcId, Extent extent, TransactionId id, Decision decision) ->
                 participant.proposeStep(
                         arcId, id.root(), request, new Command.FinishTransaction(id, extent, decision), responder);

@@ -11,9 +11,11 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
+import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.TransactionKey;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -131,13 +133,16 @@ final class TransactionCoordinator {
             }
             if (informedExtents.contains(participant.extent())) {
                 return new PartitionRequest.PrepareParticipant(
-                        participant.id(), participant.extent(), transaction.id(), List.of());
+                        participant.id(), participant.extent(), transaction.id(), List.of(), List.of());
             }
             return new PartitionRequest.PrepareParticipant(
                     participant.id(),
                     participant.extent(),
                     transaction.id(),
-                    ParticipantWrites.selectWrites(transaction.getMutations(), participant.extent()));
+                    ParticipantWrites.selectWrites(transaction.getMutations(), participant.extent()),
+                    context.topology().getVersion().enabled() >= IdempotencyKey.FORMAT_VERSION
+                            ? TransactionKey.listKeys(transaction.writes(), participant.extent())
+                            : List.of());
         }
 
         private void onResponses(List<Response> responses) {

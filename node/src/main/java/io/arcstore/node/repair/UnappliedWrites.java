@@ -65,6 +65,7 @@ final class UnappliedWrites {
                     Command.SplitArc _,
                     Command.EvictResults _,
                     Command.TrimResults _,
+                    Command.TickKeyClock _,
                     Command.RecordOutcomes _,
                     Command.BeginComparison _ -> List.of();
         };

@@ -3,6 +3,8 @@ package io.arcstore.node.replica;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.state.KeyClock;
+import io.arcstore.protocol.IdempotencyKey;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -25,7 +27,23 @@ public final class ResultEviction {
         this.lastRunNanos = context.getNanos();
     }
 
+    /** Proposes the next tick of {@code keyClock} if {@code replica} can propose, and the cluster has enabled ticks. */
+    public static void proposeKeyTick(NodeContext context, ArcReplica replica, KeyClock keyClock) {
+        if (replica.getRaft().canPropose()
+                && context.topology().getVersion().enabled() >= IdempotencyKey.FORMAT_VERSION) {
+            replica.propose(ArcReplica.NO_ROOT_KEY, keyClock.createTick(), outcome -> {});
+        }
+    }
+
     public void runMaintenance() {
+        for (ArcReplica replica : replicas.getAll()) {
+            ArcStateMachine machine = replica.findMachine();
+            if (machine != null
+                    && machine.getResults().getKeyCount() > 0
+                    && machine.getResults().getKeyClock().isTickDue()) {
+                proposeKeyTick(context, replica, machine.getResults().getKeyClock());
+            }
+        }
         if (context.getNanos() - lastRunNanos >= INTERVAL_NANOS) {
             lastRunNanos = context.getNanos();
             proposeEvictions();

@@ -18,7 +18,8 @@ public record ArcState(
         long evictedKeyIndex,
         List<Arc> lastSplitChildren,
         Transactions transactions,
-        @OptionalField(1) @Since(5) OutcomeTracker.@Nullable State outcomes) {
+        @OptionalField(1) @Since(5) OutcomeTracker.@Nullable State outcomes,
+        @OptionalField(7) @Since(6) List<Long> keyTickIndexes) {
     /** Returns the state of an arc that is created with the cluster. */
     public static ArcState createInitial(Arc arc) {
         return new ArcState(
@@ -31,7 +32,8 @@ public record ArcState(
                 0,
                 List.of(),
                 Transactions.NONE,
-                arc.id() == Arc.CONTROLLER_ID ? null : OutcomeTracker.State.INITIAL);
+                arc.id() == Arc.CONTROLLER_ID ? null : OutcomeTracker.State.INITIAL,
+                List.of());
     }
 
     /** Returns the first states of the child arcs if the last applied entry has split the arc, or else none. */
@@ -48,7 +50,8 @@ public record ArcState(
                         evictedKeyIndex,
                         List.of(),
                         transactions,
-                        outcomes == null ? null : outcomes.createChildState()))
+                        outcomes == null ? null : outcomes.createChildState(),
+                        keyTickIndexes))
                 .toList();
     }
 }

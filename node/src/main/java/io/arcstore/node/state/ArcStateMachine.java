@@ -69,7 +69,10 @@ public final class ArcStateMachine {
 
         this.keyspace = keyspace;
         this.results = new DeduplicationTable(
-                context.options().maxDeduplicationEntries(), state.evictedIndex(), state.evictedKeyIndex());
+                context.options().maxDeduplicationEntries(),
+                state.evictedIndex(),
+                state.evictedKeyIndex(),
+                new KeyClock(state.keyTickIndexes(), context::getNanos));
         this.arc = state.arc();
         this.membership = state.membership();
         this.lastSplitChildren = state.lastSplitChildren();
@@ -91,7 +94,8 @@ public final class ArcStateMachine {
                 results.getEvictedKeyIndex(),
                 lastSplitChildren,
                 getTransactions(),
-                outcomes.getState());
+                outcomes.getState(),
+                results.getKeyClock().getTickIndexes());
     }
 
     public Arc getArc() {
@@ -194,6 +198,10 @@ public final class ArcStateMachine {
                 case ApplyWrite apply -> applyWrite(apply, workingSet);
                 case Command.EvictResults eviction -> {
                     results.applyEviction(eviction, appliedIndex + 1);
+                    yield new Outcome.Completed();
+                }
+                case Command.TickKeyClock tick -> {
+                    results.applyTick(tick, appliedIndex + 1);
                     yield new Outcome.Completed();
                 }
                 case Command.TrimResults trim -> {

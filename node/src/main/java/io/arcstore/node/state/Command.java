@@ -5,6 +5,7 @@ import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.protocol.Decision;
@@ -13,6 +14,7 @@ import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.TransactionId;
+import io.arcstore.protocol.TransactionKey;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Voter;
 import java.util.List;
@@ -43,6 +45,11 @@ public sealed interface Command {
     @Tag(32771)
     record EvictResults(long timeMillis, boolean isUrgent) implements Command {}
 
+    /** Advances the {@link KeyClock}, if its last tick has {@code previousIndex}, which is 0 before the first. */
+    @Tag(41873)
+    @Since(6)
+    record TickKeyClock(long previousIndex) implements Command {}
+
     /** Evicts the results of request ids, except for the newest {@code maxCount}. */
     @Tag(11776)
     record TrimResults(int maxCount) implements Command {}
@@ -57,7 +64,12 @@ public sealed interface Command {
 
     /** On a participant: evaluates its part of a transaction, and locks the root until {@link FinishTransaction}. */
     @Tag(53310)
-    record PrepareTransaction(TransactionId id, Extent extent, List<List<Mutation>> writes) implements Command {}
+    record PrepareTransaction(
+            TransactionId id,
+            Extent extent,
+            List<List<Mutation>> writes,
+            @OptionalField(1) @Since(6) List<TransactionKey> keys)
+            implements Command {}
 
     /** On the coordinator arc: evaluates its own part and decides, given the combined vote of the participants. */
     @Tag(26874)

@@ -26,10 +26,14 @@ public final class DeduplicationTable {
             ErrorCode.TOO_LARGE,
             ErrorCode.DRAINING,
             ErrorCode.UNAVAILABLE,
-            ErrorCode.OUTCOME_UNKNOWN);
+            ErrorCode.OUTCOME_UNKNOWN,
+            ErrorCode.INVALID_REQUEST);
+
+    private static final String REUSED_KEY_MESSAGE =
+            "the idempotency key was already used for a different request to this coordinate";
 
     private static final long REQUEST_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
-    /** The promised 10 minutes, and 2 for clock skew. */
+    /** Until its {@link KeyClock} runs, an arc evicts keys by the wall clock, as releases before format version 6 do. */
     private static final long KEY_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(12);
     /** The retention of request ids on a node that is short of memory. It exceeds a client's default timeout. */
     private static final long URGENT_RETENTION_MILLIS = TimeUnit.SECONDS.toMillis(30);
@@ -40,8 +44,10 @@ public final class DeduplicationTable {
     private final int maxCount;
     private final ResultRing byRequestId;
     private final ResultRing byKey;
+    private final KeyClock keyClock;
 
-    DeduplicationTable(int maxCount, long evictedIndex, long evictedKeyIndex) {
+    DeduplicationTable(int maxCount, long evictedIndex, long evictedKeyIndex, KeyClock keyClock) {
+        this.keyClock = keyClock;
         this.maxCount = maxCount;
         this.byRequestId = new ResultRing(ResultRing.Kind.REQUEST_IDS, evictedIndex);
         this.byKey = new ResultRing(ResultRing.Kind.IDEMPOTENCY_KEYS, evictedKeyIndex);
@@ -53,6 +59,10 @@ public final class DeduplicationTable {
 
     long getEvictedKeyIndex() {
         return byKey.getEvictedIndex();
+    }
+
+    public KeyClock getKeyClock() {
+        return keyClock;
     }
 
     public int getRequestCount() {
@@ -78,9 +88,11 @@ public final class DeduplicationTable {
             return new Outcome.Applied(result);
         }
         ErrorCode code = FAILURE_CODES.get((int) (-1 - result));
-        String message = code == ErrorCode.OUTCOME_UNKNOWN
-                ? "a document of this write " + MutationEvaluator.LOST_DOCUMENT_MESSAGE
-                : "an earlier attempt of this write was refused with " + code;
+        String message = switch (code) {
+            case OUTCOME_UNKNOWN -> "a document of this write " + MutationEvaluator.LOST_DOCUMENT_MESSAGE;
+            case INVALID_REQUEST -> REUSED_KEY_MESSAGE;
+            default -> "an earlier attempt of this write was refused with " + code;
+        };
         return new Outcome.Refused(code, message, true);
     }
 
@@ -94,20 +106,30 @@ public final class DeduplicationTable {
         };
         byRequestId.evictResults(timeMillis - REQUEST_RETENTION_MILLIS, maxCount - 1, index);
         byRequestId.appendResult(id.clientId(), id.sequence(), index, timeMillis, result);
-        byKey.evictResults(timeMillis - KEY_RETENTION_MILLIS, Integer.MAX_VALUE, index);
+        byKey.evictResults(getKeyCutoffMillis(timeMillis), Integer.MAX_VALUE, index);
         if (id.key() != null && outcome instanceof Outcome.Applied) {
             byKey.appendResult(id.key().keyHash(), id.key().requestHash(), index, timeMillis, result);
         }
     }
 
+    /** Records only the key of a write that another arc has coordinated. The entry {@code index} has no time. */
+    void addKey(IdempotencyKey key, long index, long version) {
+        keyClock.startAt(index);
+        byKey.appendResult(key.keyHash(), key.requestHash(), index, /* timeMillis= */ 0, version);
+    }
+
+    void applyTick(Command.TickKeyClock tick, long index) {
+        byKey.evictThrough(keyClock.applyTick(tick, index));
+    }
+
     public boolean isEvictionDue(Command.EvictResults eviction) {
         return byRequestId.hasResultBefore(getRequestCutoffMillis(eviction) - EVICTION_DELAY_MILLIS)
-                || byKey.hasResultBefore(eviction.timeMillis() - KEY_RETENTION_MILLIS - EVICTION_DELAY_MILLIS);
+                || byKey.hasResultBefore(getKeyCutoffMillis(eviction.timeMillis() - EVICTION_DELAY_MILLIS));
     }
 
     void applyEviction(Command.EvictResults eviction, long index) {
         byRequestId.evictResults(getRequestCutoffMillis(eviction), maxCount, index);
-        byKey.evictResults(eviction.timeMillis() - KEY_RETENTION_MILLIS, Integer.MAX_VALUE, index);
+        byKey.evictResults(getKeyCutoffMillis(eviction.timeMillis()), Integer.MAX_VALUE, index);
     }
 
     void trimRequestIds(int retainedCount, long index) {
@@ -162,7 +184,12 @@ public final class DeduplicationTable {
         return eviction.timeMillis() - (eviction.isUrgent() ? URGENT_RETENTION_MILLIS : REQUEST_RETENTION_MILLIS);
     }
 
-    private @Nullable Outcome findByKey(IdempotencyKey key) {
+    private long getKeyCutoffMillis(long timeMillis) {
+        return keyClock.isRunning() ? Long.MIN_VALUE : timeMillis - KEY_RETENTION_MILLIS;
+    }
+
+    @Nullable
+    Outcome findByKey(IdempotencyKey key) {
         long number = byKey.findNumber(key.keyHash(), key.requestHash());
         if (number == ResultRing.NO_RESULT) {
             return null;
@@ -170,9 +197,6 @@ public final class DeduplicationTable {
         // The refusal is not final, because a delayed attempt can arrive after the key has expired.
         return byKey.hasId(number, key.keyHash(), key.requestHash())
                 ? new Outcome.Applied(byKey.getResult(number))
-                : new Outcome.Refused(
-                        ErrorCode.INVALID_REQUEST,
-                        "the idempotency key was already used for a different request to this coordinate",
-                        false);
+                : new Outcome.Refused(ErrorCode.INVALID_REQUEST, REUSED_KEY_MESSAGE, false);
     }
 }

@@ -15,6 +15,7 @@ import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.TransactionId;
+import io.arcstore.protocol.TransactionKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -144,10 +145,14 @@ final class TransactionRules {
                                 machine.createDrainingRefusal().message()),
                         /* hasReadDocuments= */ false)
                 : machine.getOutcomes().evaluateWrites(prepare.writes(), arc.extent(), workingSet);
-        PrepareResult prepareResult = new PrepareResult(machine.getLastVersion(), evaluation.failure());
+        PrepareResult prepareResult = createVote(evaluation, prepare.keys());
         transactions = new Transactions(
                 transactions.coordinated(),
-                new Prepared(prepare.id(), prepareResult, choosePreparedForm(prepare.writes(), evaluation.effects())),
+                new Prepared(
+                        prepare.id(),
+                        prepareResult,
+                        choosePreparedForm(prepare.writes(), evaluation.effects()),
+                        prepare.keys()),
                 transactions.lastFinished());
         return new Outcome.Voted(prepareResult);
     }
@@ -161,8 +166,11 @@ final class TransactionRules {
         Evaluation evaluation = machine.getOutcomes()
                 .decideWrites(
                         machine.getAppliedIndex() + 1, writes, machine.getArc().extent(), workingSet);
-        PrepareResult prepareResult =
-                decide.prepareResult().combine(new PrepareResult(machine.getLastVersion(), evaluation.failure()));
+        // Releases before format version 6 do not check the keys here.
+        List<TransactionKey> keys = machine.getResults().getKeyClock().isRunning()
+                ? TransactionKey.listKeys(open.writes(), machine.getArc().extent())
+                : List.of();
+        PrepareResult prepareResult = decide.prepareResult().combine(createVote(evaluation, keys));
         Decision decision = new Decision(
                 MutationEvaluator.countValidWrites(writes, prepareResult.failure()), prepareResult.lastVersion() + 1);
         if (decision.committedCount() > 0) {
@@ -203,6 +211,7 @@ final class TransactionRules {
             // After an abort the seals stay, because it may have been decided before they were set.
             seals = Seals.NONE;
             applyCommitted(effects, finish.decision(), workingSet);
+            recordKeys(prepared.keys(), finish.decision());
         }
         transactions = new Transactions(transactions.coordinated(), null, finish.id());
         return new Outcome.Completed();
@@ -240,6 +249,28 @@ final class TransactionRules {
                 ? workingSet.evaluateDecidedWrites(
                         prepared.effects(), machine.getArc().extent())
                 : prepared.effects();
+    }
+
+    /** Another request may have used one of {@code keys} since the transaction began. */
+    private PrepareResult createVote(Evaluation evaluation, List<TransactionKey> keys) {
+        PrepareResult vote = new PrepareResult(machine.getLastVersion(), evaluation.failure());
+        for (TransactionKey key : keys) {
+            if (machine.getResults().findByKey(key.key()) instanceof Outcome.Refused refused) {
+                return new PrepareResult(
+                                0, new PrepareResult.Failure(key.mutationIndex(), refused.code(), refused.message()))
+                        .combine(vote);
+            }
+        }
+        return vote;
+    }
+
+    private void recordKeys(List<TransactionKey> keys, Decision decision) {
+        for (TransactionKey key : keys) {
+            if (key.writeIndex() < decision.committedCount()) {
+                machine.getResults()
+                        .addKey(key.key(), machine.getAppliedIndex() + 1, decision.firstVersion() + key.writeIndex());
+            }
+        }
     }
 
     private void applyCommitted(List<List<Mutation>> effects, Decision decision, WorkingSet workingSet) {

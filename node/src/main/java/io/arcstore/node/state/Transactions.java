@@ -1,10 +1,13 @@
 package io.arcstore.node.state;
 
+import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.TransactionId;
+import io.arcstore.protocol.TransactionKey;
 import io.arcstore.raft.Entry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +43,11 @@ public record Transactions(
      * A transaction on a participant. {@code effects} are the puts and deletes of each valid write or, if they include a
      * patch, those writes as they were requested.
      */
-    public record Prepared(TransactionId id, PrepareResult prepareResult, List<List<Mutation>> effects) {
+    public record Prepared(
+            TransactionId id,
+            PrepareResult prepareResult,
+            List<List<Mutation>> effects,
+            @OptionalField(1) @Since(6) List<TransactionKey> keys) {
         boolean hasPatch() {
             return effects.stream().flatMap(List::stream).anyMatch(effect -> effect.kind() == Mutation.Kind.PATCH);
         }

@@ -12,8 +12,10 @@ import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.node.replica.ResultEviction;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.state.KeyClock;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.WorkingSet;
 import io.arcstore.node.state.WriteResolver;
@@ -241,7 +243,12 @@ public final class WriteService {
             }
             // The applied state can be behind the log, so of a retry it proves only a recorded result.
             Outcome early = write.isRetry() ? machine.getResults().find(write.id()) : machine.screenWrite(write);
-            if (early != null) {
+            if (early instanceof Outcome.Refused refused
+                    && refused.code() == ErrorCode.SPANS_ARCS
+                    && !admitKey(machine)) {
+                // This arc would record the key as a participant, when it can no longer refuse.
+                refuseKey(machine);
+            } else if (early != null) {
                 onOutcome(early);
             } else if (mustWait()) {
                 awaitAdmission();
@@ -251,16 +258,21 @@ public final class WriteService {
                 onOutcome(errorResponses.describeDamage(write.arcId()));
             } else if (addsData() && isAnyDiskFull(machine.getArc())) {
                 refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
-            } else if (needsKeyAdmission()
-                    && !keyAdmission.admitKey(machine.getResults(), write.root().getRootHash())) {
-                refuse(
-                        ErrorCode.OVERLOADED,
-                        "arc " + write.arcId() + " holds "
-                                + machine.getResults().getKeyCount()
-                                + " unexpired idempotency keys, and has no memory for more");
+            } else if (!admitKey(machine)) {
+                refuseKey(machine);
             } else if (!replicas.getWriteBudgets().admitWrite(replica, write)) {
                 awaitCapacity();
-            } else if (write.isCrossArc()) {
+            } else {
+                proposeWrite(machine);
+            }
+        }
+
+        private void proposeWrite(ArcStateMachine machine) {
+            KeyClock keyClock = machine.getResults().getKeyClock();
+            if (write.id().key() != null && !keyClock.isRunning()) {
+                ResultEviction.proposeKeyTick(context, replica, keyClock);
+            }
+            if (write.isCrossArc()) {
                 groups.addCandidate(replica, this);
             } else if (machine.findSealedPut(write) != null) {
                 awaitUnsealing(machine);
@@ -313,8 +325,18 @@ public final class WriteService {
         }
 
         /** Refusing a write that may have been proposed would leave its outcome unknown. */
-        private boolean needsKeyAdmission() {
-            return write.id().key() != null && proposalCount == 0 && !write.isRetry();
+        private boolean admitKey(ArcStateMachine machine) {
+            return write.id().key() == null
+                    || proposalCount > 0
+                    || write.isRetry()
+                    || keyAdmission.admitKey(machine.getResults(), write.root().getRootHash());
+        }
+
+        private void refuseKey(ArcStateMachine machine) {
+            refuse(
+                    ErrorCode.OVERLOADED,
+                    "arc " + write.arcId() + " holds " + machine.getResults().getKeyCount()
+                            + " unexpired idempotency keys, and has no memory for more of this root");
         }
 
         private void awaitUnsealing(ArcStateMachine machine) {

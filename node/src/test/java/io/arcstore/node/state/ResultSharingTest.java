@@ -103,7 +103,7 @@ class ResultSharingTest {
     }
 
     private static DeduplicationTable createTable() {
-        return new DeduplicationTable(MAX_REQUEST_COUNT, 0, 0);
+        return new DeduplicationTable(MAX_REQUEST_COUNT, 0, 0, new KeyClock(List.of(), () -> 0));
     }
 
     private static void addResult(DeduplicationTable table, long index) {

@@ -8,16 +8,23 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.node.port.NodeOptions;
+import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.routing.Operation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.Environment;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every write with a key goes through a new client, as a retry through another gateway would. */
 class IdempotencyKeyTest {
@@ -43,6 +50,81 @@ class IdempotencyKeyTest {
         assertThat(writeBatch("key", "1")).isInstanceOf(Long.class).isEqualTo(version);
         assertThat(writeBatch("key", "3")).isEqualTo(ErrorCode.INVALID_REQUEST);
         assertThat(client.awaitJson(FIRST)).isEqualTo("2");
+    }
+
+    @Test
+    void keyOfAWriteThatCommitsAfterAnOutageLastsTenMinutesFromTheCommit() {
+        client.put(FIRST, "0").awaitValue();
+        String leaderId = cluster.getInspector().findLeader(1);
+        List<SimulatedNode> followers = Stream.of("n1", "n2", "n3")
+                .filter(nodeId -> !nodeId.equals(leaderId))
+                .map(cluster::getNode)
+                .toList();
+        followers.forEach(node -> node.setPaused(true));
+        assertThat(writeBatch("key", "1")).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        followers.forEach(SimulatedNode::kill);
+        cluster.runFor(TimeUnit.MINUTES.toNanos(13));
+        followers.getFirst().start();
+        client.setTimeout(TimeUnit.SECONDS.toNanos(30));
+        assertThat(client.awaitJson(FIRST)).isEqualTo("1");
+
+        cluster.runFor(TimeUnit.MINUTES.toNanos(10));
+        client.delete(FIRST).awaitValue();
+
+        assertThat(writeBatch("key", "1")).isInstanceOf(Long.class);
+        assertThat(client.awaitJson(FIRST)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {125, 3600, -3600})
+    void wallClocksNeitherShortenNorExtendTheRetentionOfAKey(int jumpSeconds) {
+        Object version = writeBatch("key", "1");
+        cluster.getNodes().forEach(node -> node.getProcess().getLoop().jumpClock(0, 1000L * jumpSeconds));
+        cluster.runFor(TimeUnit.MINUTES.toNanos(10));
+        client.put(FIRST, "2").awaitValue();
+
+        assertThat(writeBatch("key", "1")).isInstanceOf(Long.class).isEqualTo(version);
+        cluster.runFor(TimeUnit.MINUTES.toNanos(3));
+        assertThat(writeBatch("key", "3")).isInstanceOf(Long.class);
+    }
+
+    @Test
+    void partitionOfTheFirstOperationRefusesAnotherRequestWithTheKeyOfACrossArcBatch() {
+        splitAt("sellers/1/orders/5");
+        splitAt("sellers/1/orders/50");
+        Object version = writeBatch("key", "1");
+
+        assertThat(putWithKey(FIRST, "key")).isEqualTo(ErrorCode.INVALID_REQUEST);
+        restartAllNodes();
+        cluster.runFor(TimeUnit.MINUTES.toNanos(9));
+        assertThat(putWithKey(FIRST, "key")).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(writeBatch("key", "1")).isInstanceOf(Long.class).isEqualTo(version);
+        assertThat(client.awaitJson(FIRST)).isEqualTo("1");
+    }
+
+    /** The first operation lies in a participant with the boundary 5, and in the coordinator arc with 20. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20})
+    void crossArcBatchIsRefusedIfAnotherRequestTakesItsKeyBeforeItIsPrepared(int boundary) {
+        splitAt("sellers/1/orders/" + boundary);
+        splitAt("sellers/1/orders/50");
+        for (String coordinate : List.of("sellers/1/orders/" + boundary, SECOND)) {
+            cluster.getOperator()
+                    .requestMove(cluster.getInspector().getArc(coordinate).id(), List.of("n4", "n5", "n6"))
+                    .awaitValue();
+        }
+        cluster.awaitHealthy();
+        MessageHold prepares = cluster.getNetwork()
+                .holdMessages(envelope -> envelope.message() instanceof PeerMessage.Call call
+                        && call.request() instanceof PartitionRequest.PrepareParticipant);
+        CompletableFuture<Object> batch = startBatch("key", "1");
+        cluster.waitUntil("a prepare is held", () -> !prepares.getHeldMessages().isEmpty());
+
+        assertThat(putWithKey(FIRST, "key")).isInstanceOf(Long.class);
+        prepares.release();
+
+        assertThat(awaitResult(batch)).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(client.awaitJson(SECOND)).isNull();
     }
 
     @Test

@@ -343,7 +343,8 @@ class ReplayAfterLossTest extends OutcomeScenario {
                 state.evictedKeyIndex(),
                 state.lastSplitChildren(),
                 state.transactions(),
-                /* outcomes= */ null);
+                /* outcomes= */ null,
+                state.keyTickIndexes());
         putMetadataOnOwners(
                 MetadataKind.ARC_STATE.createKey(ARC_ID, 0),
                 Codec.of(ArcState.class).encode(withoutOutcomes));
