@@ -45,7 +45,8 @@ final class StatusCollector {
                 Release.CURRENT,
                 context.topology().getDurableRequiredVersion(),
                 topology == null ? null : historyGuard.collectEvidence(),
-                context.log().getDiskSpace());
+                context.log().getDiskSpace(),
+                context.topology().hasUnflushedTokens());
     }
 
     /** Counts what is left to delete, and 1 for a replica without a state: only {@link Backlog} knows its size. */

@@ -155,6 +155,7 @@ public sealed interface Response
      * The current state of one node. {@code clusterId} is null, and {@code epoch} 0, before it belongs to a cluster.
      *
      * @param durableRequiredVersion the format version below which a release refuses the disk of the node
+     * @param hasUnflushedTokens whether a crash would undo a change of the tokens up to {@code epoch}
      */
     @Tag(33726)
     record NodeStatus(
@@ -167,8 +168,34 @@ public sealed interface Response
             @OptionalField(1) @Nullable Release release,
             @OptionalField(2) int durableRequiredVersion,
             @OptionalField(11) @Nullable StalenessEvidence stalenessEvidence,
-            @OptionalField(3) @Nullable DiskSpace diskSpace)
-            implements Response {}
+            @OptionalField(3) @Nullable DiskSpace diskSpace,
+            @OptionalField(12) boolean hasUnflushedTokens)
+            implements Response {
+        public NodeStatus(
+                String nodeId,
+                @Nullable String clusterId,
+                long epoch,
+                long backlogRecords,
+                List<CounterValue> counters,
+                List<ReplicaStatus> replicas,
+                @Nullable Release release,
+                int durableRequiredVersion,
+                @Nullable StalenessEvidence stalenessEvidence,
+                @Nullable DiskSpace diskSpace) {
+            this(
+                    nodeId,
+                    clusterId,
+                    epoch,
+                    backlogRecords,
+                    counters,
+                    replicas,
+                    release,
+                    durableRequiredVersion,
+                    stalenessEvidence,
+                    diskSpace,
+                    false);
+        }
+    }
 
     /** Success without a result. */
     @Tag(38786)

@@ -49,6 +49,7 @@ final class ProcessCounters {
                 status.release(),
                 status.durableRequiredVersion(),
                 status.stalenessEvidence(),
-                status.diskSpace());
+                status.diskSpace(),
+                status.hasUnflushedTokens());
     }
 }

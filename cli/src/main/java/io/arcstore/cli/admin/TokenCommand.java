@@ -45,13 +45,15 @@ public final class TokenCommand {
                     .toList();
         }
 
-        /** Waits until the reachable nodes have {@code epoch}, and returns the nodes that have not confirmed it. */
+        /** Waits until the reachable nodes have stored {@code epoch}, and returns the nodes that have not confirmed it. */
         static List<String> awaitEpoch(ArcstoreClient client, long epoch) {
             List<NodeReport> pending = new ArrayList<>();
             Polling.waitUntil(PROPAGATION_TIMEOUT, () -> {
                 pending.clear();
                 client.getStatus().nodes().stream()
-                        .filter(node -> node.getEpoch() < epoch)
+                        .filter(node -> node.status() == null
+                                || node.getEpoch() < epoch
+                                || node.status().hasUnflushedTokens())
                         .forEach(pending::add);
                 return pending.stream().noneMatch(NodeReport::isReachable);
             });

@@ -29,6 +29,7 @@ public final class TopologyCache {
     private final List<Consumer<TopologyDelta>> listeners = new ArrayList<>();
     private @Nullable Topology topology;
     private int durableRequiredVersion;
+    private int tokenFlushCount;
 
     public TopologyCache(BufferedStore store, Transport transport) {
         this.store = store;
@@ -85,6 +86,11 @@ public final class TopologyCache {
         return durableRequiredVersion;
     }
 
+    /** Returns whether a crash would undo a change of the tokens. */
+    public boolean hasUnflushedTokens() {
+        return tokenFlushCount > 0;
+    }
+
     /** Returns whether the cluster has enabled everything that the message or command {@code value} uses. */
     public boolean isEnabled(Object value) {
         return FormatVersions.isSupported(value, getVersion().enabled());
@@ -95,6 +101,9 @@ public final class TopologyCache {
         if (topology == null ? delta.baseEpoch() != 0 : !topology.canApply(delta)) {
             return;
         }
+        boolean changesTokens = topology != null
+                && delta.cluster() != null
+                && !delta.cluster().tokens().equals(topology.getCluster().tokens());
         ClusterVersion previousVersion = topology == null ? null : getVersion();
         topology = topology == null ? Topology.create(delta) : topology.apply(delta);
         ClusterVersion version = getVersion();
@@ -110,6 +119,11 @@ public final class TopologyCache {
                         .anyMatch(placement -> placement.arc().id() == Arc.CONTROLLER_ID)) {
             // After a power cut, the controller recovers by the owners in this topology, and nobody can correct them.
             store.flush(() -> {});
+        }
+        if (changesTokens) {
+            // After a crash, the node can serve without any peer that would tell it of the revocation again.
+            tokenFlushCount++;
+            store.flush(() -> tokenFlushCount--);
         }
         // Entries from before a finalization have no logged outcomes, so their effects must not depend on a replay.
         boolean isFinalization = previousVersion != null && version.enabled() > previousVersion.enabled();
