@@ -183,6 +183,7 @@ public final class Node implements NodeEndpoint {
     public void start() {
         StoredMetadata metadata = new StoredMetadata(ports.store());
         context.topology().load(metadata);
+        bootstrap.loadPreparedTopologies(metadata);
         replicas.load(metadata);
         repair.saveDisconnectedWrites();
         if (getTopology() != null) {
@@ -206,6 +207,8 @@ public final class Node implements NodeEndpoint {
                 responder.accept(Response.ErrorResponse.of(
                         ErrorCode.INVALID_REQUEST, "only the process of a node answers this request"));
             case Request.Initialize initialize -> bootstrap.initialize(initialize.topology(), responder);
+            case Request.PrepareCreation prepare -> bootstrap.prepareCreation(prepare.topology(), responder);
+            case Request.CompleteCreation complete -> bootstrap.completeCreation(complete.clusterId(), responder);
             case Request any
             when !isRunning ->
                 responder.accept(Response.ErrorResponse.of(
@@ -300,6 +303,9 @@ public final class Node implements NodeEndpoint {
     public void adoptTopology(TopologyDelta delta) {
         if (getTopology() != null) {
             topologyService.onUpdate(delta);
+            return;
+        }
+        if (bootstrap.createPreparedArcs(delta.clusterId())) {
             return;
         }
         context.topology().adopt(delta);

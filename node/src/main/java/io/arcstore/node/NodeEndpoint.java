@@ -31,7 +31,7 @@ public interface NodeEndpoint {
     @Nullable
     Topology getTopology();
 
-    /** Adopts a committed topology, with which an empty node joins a cluster. It never creates an arc. */
+    /** Adopts a committed topology, with which an empty node joins a cluster. It creates arcs only after a {@link Request.PrepareCreation}. */
     void adoptTopology(TopologyDelta delta);
 
     /** Hands over every leadership, then calls {@code onStopped}, after a few seconds at most. */

@@ -21,6 +21,8 @@ public sealed interface Request
                 Request.ReportHistory,
                 Request.GetNodeStatus,
                 Request.Initialize,
+                Request.PrepareCreation,
+                Request.CompleteCreation,
                 Request.DeclareNodesLost,
                 Request.RelayReports,
                 StatisticsRequest,
@@ -163,9 +165,22 @@ public sealed interface Request
     @Tag(18942)
     record RelayReports(List<EncodedReport> reports) implements Request {}
 
-    /** Creates the cluster on a node that belongs to none. Repeating it with the same cluster id has no effect. */
+    /**
+     * Creates the cluster on a node that belongs to none. Its id must be new: a node that has lost its disk would create its arcs
+     * again, without their documents. So this goes to one node, after all others have had a {@link PrepareCreation}.
+     */
     @Tag(3341)
     record Initialize(TopologyDelta topology) implements Request {}
+
+    /** Makes a node that belongs to no cluster create its arcs of {@code topology} once it learns that the cluster exists. */
+    @Tag(3342)
+    @Since(6)
+    record PrepareCreation(TopologyDelta topology) implements Request {}
+
+    /** Tells a node that {@code clusterId} exists. It has no effect on a node that was not prepared for that cluster. */
+    @Tag(3343)
+    @Since(6)
+    record CompleteCreation(String clusterId) implements Request {}
 
     /**
      * For one minute, lets the arcs of the node recover without {@code nodeIds} and without the controller.
@@ -180,10 +195,7 @@ public sealed interface Request
         }
     }
 
-    /**
-     * Asks the process of a node for its {@link Response.NodeDescription}. It announces an {@link Initialize}, so the
-     * node stops trying to join for a while: a node that has joined creates no arcs.
-     */
+    /** Asks the process of a node for its {@link Response.NodeDescription}. */
     @Tag(45327)
     record DescribeNode() implements Request {}
 }

@@ -26,7 +26,9 @@ final class IdentityCheck {
                 && !(request instanceof Request.GetTopology
                         || request instanceof Request.GetNodeStatus
                         || request instanceof Request.DescribeNode
-                        || request instanceof Request.Initialize);
+                        || request instanceof Request.Initialize
+                        || request instanceof Request.PrepareCreation
+                        || request instanceof Request.CompleteCreation);
     }
 
     /** Returns whether the attempt may go to the node that has accepted its connection. If not, it ends with UNAVAILABLE. */

@@ -2,10 +2,12 @@ package io.arcstore.server;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ClusterState;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
@@ -14,33 +16,32 @@ import io.arcstore.protocol.Response;
 import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.net.NodeLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds the cluster of a node through its seeds, on a thread of its own. A new node asks the controller to add it. A
  * member with an empty disk adopts the topology of any node, because the controller may be waiting for that member. A
- * node that was removed, or whose disk belongs to another cluster, fails with the reason.
+ * node that was removed, or whose disk belongs to another cluster than all its seeds, fails with the reason. Other members keep
+ * running if the address of a seed has been given to another cluster.
  */
 final class ClusterJoiner implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
-    private static final long SUSPENSION_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private static final int ATTEMPTS_PER_WARNING = 100;
 
     private final NodeConfiguration configuration;
     private final Member self;
     private final NodeLoop loop;
     private final Supplier<List<String>> peerAddresses;
-    private volatile long suspensionEndNanos = System.nanoTime();
+
     private volatile boolean isClosed;
     private int attemptCount;
 
@@ -54,7 +55,8 @@ final class ClusterJoiner implements AutoCloseable {
 
     /** Called on the loop. */
     void start(NodeEndpoint node, boolean isCreationAllowed) {
-        if (node.getTopology() == null) {
+        Topology stored = node.getTopology();
+        if (stored == null) {
             LOGGER.info(
                     "Node {} belongs to no cluster yet; it joins through --seeds{}",
                     self.id(),
@@ -62,6 +64,10 @@ final class ClusterJoiner implements AutoCloseable {
         }
         Thread.ofPlatform().name("arcstore-join").daemon().start(() -> {
             try {
+                if (stored != null) {
+                    checkSeeds(stored);
+                    return;
+                }
                 while (!isClosed && !attemptJoin(node)) {
                     Thread.sleep(RETRY_INTERVAL);
                 }
@@ -69,11 +75,6 @@ final class ClusterJoiner implements AutoCloseable {
                 loop.reportFailure(failure);
             }
         });
-    }
-
-    /** Keeps the node empty for the {@link Request.Initialize} that is about to arrive. Called on the loop. */
-    void suspendJoining() {
-        suspensionEndNanos = System.nanoTime() + SUSPENSION_NANOS;
     }
 
     /** Throws if {@code topology} bans this node or its release, or has its id at another address. */
@@ -98,28 +99,62 @@ final class ClusterJoiner implements AutoCloseable {
         isClosed = true;
     }
 
-    /** Tries the next seed, and returns whether nothing is left to do. */
-    private boolean attemptJoin(NodeEndpoint node) {
-        List<String> seeds = configuration.seeds().stream()
-                .filter(seed -> !seed.equals(self.address()))
-                .toList();
-        Topology stored = CompletableFuture.supplyAsync(() -> Optional.ofNullable(node.getTopology()), loop)
-                .join()
-                .orElse(null);
-        if (stored == null) {
-            seeds = Stream.concat(seeds.stream(), peerAddresses.get().stream())
-                    .distinct()
-                    .toList();
+    /** Asks each seed at most once whether this member may still run. */
+    private void checkSeeds(Topology stored) {
+        List<String> seeds = listOtherAddresses(configuration.seeds().stream());
+        List<String> refusals = new ArrayList<>();
+        for (String seed : seeds) {
+            Response response;
+            try (ArcstoreClient client = openClient(List.of(seed))) {
+                response = client.callNode(seed, new Request.GetTopology(0), CALL_TIMEOUT);
+            }
+            if (response instanceof Response.TopologyResult(TopologyDelta whole)) {
+                if (whole.clusterId().equals(stored.getClusterId())) {
+                    checkIdentity(Topology.create(whole));
+                    break;
+                }
+                refusals.add(seed + ": data directory " + configuration.dataDirectory() + " belongs to cluster "
+                        + stored.getClusterId() + ", not to cluster " + whole.clusterId());
+            } else if (response instanceof Response.ErrorResponse error && isRefusal(error.code())) {
+                refusals.add(seed + ": " + error.message());
+            }
         }
-        if (seeds.isEmpty() || isSuspended()) {
-            return stored != null;
+        if (!seeds.isEmpty() && refusals.size() == seeds.size() && !mayBeReusedAddresses(seeds, stored.getCluster())) {
+            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, "cannot join through " + refusals.getFirst());
+        }
+        refusals.forEach(refusal -> LOGGER.warn("Ignoring seed {}. Check --seeds.", refusal));
+    }
+
+    /** Returns whether some of {@code seeds} have belonged to {@code cluster}, which can still exist without them. */
+    private boolean mayBeReusedAddresses(List<String> seeds, ClusterState cluster) {
+        List<String> otherMembers =
+                listOtherAddresses(cluster.members().stream().map(Member::address));
+        return seeds.stream().anyMatch(cluster::listsAddress)
+                && (otherMembers.size() < 2 || !seeds.containsAll(otherMembers));
+    }
+
+    /** Returns whether nothing is left to do. */
+    private boolean attemptJoin(NodeEndpoint node) {
+        if (CompletableFuture.supplyAsync(() -> node.getTopology() != null, loop)
+                .join()) {
+            return true;
+        }
+        List<String> seeds =
+                listOtherAddresses(Stream.concat(configuration.seeds().stream(), peerAddresses.get().stream()));
+        if (seeds.isEmpty()) {
+            return false;
         }
         String seed = seeds.get(attemptCount++ % seeds.size());
-        try (ArcstoreClient client =
-                ArcstoreClient.open(configuration.credentials().toClientOptions(seeds))) {
-            Topology topology = fetchTopologyAsMember(client, seed, stored);
+        try (ArcstoreClient client = openClient(seeds)) {
+            // One call per attempt suffices while the nodes of a new cluster wait for each other.
+            if (client.callNode(seed, new Request.GetTopology(Long.MAX_VALUE), CALL_TIMEOUT)
+                            instanceof Response.ErrorResponse error
+                    && error.code() != ErrorCode.UNAUTHENTICATED) {
+                throw new ArcstoreException(error.code(), error.message());
+            }
+            Topology topology = fetchTopologyAsMember(client);
             loop.execute(() -> {
-                if (!isSuspended() && node.getTopology() == null) {
+                if (node.getTopology() == null) {
                     node.adoptTopology(topology.getDeltaSince(0));
                     LOGGER.info(
                             "Node {} has joined cluster {} at epoch {}",
@@ -128,35 +163,25 @@ final class ClusterJoiner implements AutoCloseable {
                             topology.getEpoch());
                 }
             });
-            return !isSuspended();
+            return true;
         } catch (ArcstoreException failure) {
-            return switch (failure.getCode()) {
-                case INVALID_REQUEST, UNAUTHENTICATED, FORBIDDEN ->
-                    throw new ArcstoreException(
-                            failure.getCode(), "cannot join through " + seed + ": " + failure.getMessage());
-                default -> {
-                    if (attemptCount % ATTEMPTS_PER_WARNING == ATTEMPTS_PER_WARNING / 4) {
-                        LOGGER.warn(
-                                "Cannot reach a cluster through {}: {}. Check --seeds; retrying.",
-                                seed,
-                                failure.getMessage());
-                    }
-                    yield stored != null && attemptCount >= seeds.size();
-                }
-            };
+            if (isRefusal(failure.getCode())) {
+                throw new ArcstoreException(
+                        failure.getCode(), "cannot join through " + seed + ": " + failure.getMessage());
+            }
+            if (attemptCount % ATTEMPTS_PER_WARNING == ATTEMPTS_PER_WARNING / 4) {
+                LOGGER.warn(
+                        "Cannot reach a cluster through {}: {}. Check --seeds; retrying.", seed, failure.getMessage());
+            }
+            return false;
         }
     }
 
-    private Topology fetchTopologyAsMember(ArcstoreClient client, String seed, @Nullable Topology stored) {
-        Topology topology = toTopology(client.callNode(seed, new Request.GetTopology(0), CALL_TIMEOUT));
-        if (stored != null && !stored.getClusterId().equals(topology.getClusterId())) {
-            throw new ArcstoreException(
-                    ErrorCode.INVALID_REQUEST,
-                    "data directory " + configuration.dataDirectory() + " belongs to cluster " + stored.getClusterId()
-                            + ", not to cluster " + topology.getClusterId());
-        }
+    /** The client compares the seeds, one of which may belong to another cluster. */
+    private Topology fetchTopologyAsMember(ArcstoreClient client) {
+        Topology topology = client.fetchTopology();
         checkIdentity(topology);
-        if (stored != null || topology.findMember(self.id()) != null) {
+        if (topology.findMember(self.id()) != null) {
             return topology;
         }
         ControllerRequest request =
@@ -165,8 +190,19 @@ final class ClusterJoiner implements AutoCloseable {
         return toTopology(client.callController(new ControllerRequest.ConfirmTopology(0), CALL_TIMEOUT));
     }
 
-    private boolean isSuspended() {
-        return System.nanoTime() - suspensionEndNanos < 0;
+    private List<String> listOtherAddresses(Stream<String> addresses) {
+        return addresses
+                .filter(address -> !address.equals(self.address()))
+                .distinct()
+                .toList();
+    }
+
+    private ArcstoreClient openClient(List<String> seeds) {
+        return ArcstoreClient.open(configuration.credentials().toClientOptions(seeds));
+    }
+
+    private static boolean isRefusal(ErrorCode code) {
+        return code == ErrorCode.INVALID_REQUEST || code == ErrorCode.UNAUTHENTICATED || code == ErrorCode.FORBIDDEN;
     }
 
     private static Topology toTopology(Response response) {

@@ -59,17 +59,20 @@ final class HistoryProber implements AutoCloseable {
             return;
         }
         Set<String> silentSeeds = new LinkedHashSet<>(configuration.seeds());
-        stored.getCluster().members().forEach(member -> silentSeeds.remove(member.address()));
-        stored.getCluster().removedAddresses().forEach(silentSeeds::remove);
+        silentSeeds.removeIf(stored.getCluster()::listsAddress);
         node.getHistoryGuard().setSilentSeeds(List.copyOf(silentSeeds));
         for (String seed : List.copyOf(silentSeeds)) {
-            callUntil(List.of(seed), new Request.GetTopology(0), HistoryProber::isAnswer, (_, response) -> {
-                if (response instanceof Response.TopologyResult result) {
-                    node.adoptTopology(result.delta());
-                }
-                silentSeeds.remove(seed);
-                node.getHistoryGuard().setSilentSeeds(List.copyOf(silentSeeds));
-            });
+            callUntil(
+                    List.of(seed),
+                    new Request.GetTopology(0),
+                    response -> isAnswer(response, stored),
+                    (_, response) -> {
+                        if (response instanceof Response.TopologyResult result) {
+                            node.adoptTopology(result.delta());
+                        }
+                        silentSeeds.remove(seed);
+                        node.getHistoryGuard().setSilentSeeds(List.copyOf(silentSeeds));
+                    });
         }
     }
 
@@ -133,9 +136,11 @@ final class HistoryProber implements AutoCloseable {
                 });
     }
 
-    private static boolean isAnswer(Response response) {
-        return !(response instanceof Response.ErrorResponse errorResponse)
-                || errorResponse.code() == ErrorCode.NOT_OWNER;
+    /** A node of another cluster says nothing about the later history that its address may have had. */
+    private static boolean isAnswer(Response response, Topology stored) {
+        return response instanceof Response.TopologyResult result
+                ? result.delta().clusterId().equals(stored.getClusterId())
+                : response instanceof Response.ErrorResponse error && error.code() == ErrorCode.NOT_OWNER;
     }
 
     private static boolean continuesHistory(Response response, Topology rival) {

@@ -163,7 +163,7 @@ final class NodeServer implements AutoCloseable {
                             + ", and a new cluster would report those documents as absent. Let the node join its cluster; or,"
                             + " to restore a backup into a new cluster, move that directory away"));
         } else if (request instanceof Request.DescribeNode) {
-            joiner.suspendJoining();
+
             Topology topology = getNode().getTopology();
             responder.accept(new Response.NodeDescription(
                     configuration.member(), topology == null ? null : topology.getClusterId()));

@@ -12,6 +12,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -53,8 +54,7 @@ class ReusedAddressTest {
         for (int index = 0; index < ROOT_COUNT; index++) {
             client.put("users/" + index + "/profile", JSON);
         }
-        waitUntil(() -> client.getStatus().nodes().stream()
-                .allMatch(node -> node.getReplicas().stream().allMatch(ReplicaStatus::isVoter)));
+        awaitVoters(client);
         nodes.stopNode(members.getLast());
         nodes.createCluster("other", List.of(members.getLast()), otherToken);
 
@@ -72,6 +72,26 @@ class ReusedAddressTest {
                 assertThat(newClient.findTopology().getClusterId()).isEqualTo(nodes.getClusterId("own"));
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TOKEN, OTHER_TOKEN})
+    void membersRestartAlthoughASeedBelongsToAnotherCluster(String otherToken) throws Exception {
+        List<Member> members = TestNodes.createMembers(3);
+        nodes.createCluster("own", members, TOKEN);
+        awaitVoters(nodes.connectClient(members, TOKEN));
+        for (Member member : members) {
+            nodes.stopNode(member);
+        }
+        nodes.createCluster("other", members.subList(0, 1), otherToken);
+
+        TestNode withAllSeeds = nodes.startNode("own", members.get(1), members, TOKEN);
+        TestNode withOneSeed = nodes.startNode("own", members.get(2), members.subList(0, 1), TOKEN);
+        waitUntil(() -> Thread.getAllStackTraces().keySet().stream()
+                .noneMatch(thread -> thread.getName().equals("arcstore-join")));
+
+        assertThat(List.of(withAllSeeds, withOneSeed))
+                .allMatch(node -> node.sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus);
     }
 
     @Test
@@ -105,13 +125,16 @@ class ReusedAddressTest {
     void largeCallsUseTheTopologyOfConnectAfterTheSeedHasStopped() throws Exception {
         List<Member> members = TestNodes.createMembers(3);
         nodes.createCluster("own", members, TOKEN);
-        ArcstoreClient observer = nodes.connectClient(members, TOKEN);
-        waitUntil(() -> observer.getStatus().nodes().stream()
-                .allMatch(node -> node.getReplicas().stream().allMatch(ReplicaStatus::isVoter)));
+        awaitVoters(nodes.connectClient(members, TOKEN));
         ArcstoreClient client = nodes.connectClient(List.of(members.getLast()), TOKEN);
         nodes.stopNode(members.getLast());
 
         assertThat(countDocuments(client)).isZero();
+    }
+
+    private static void awaitVoters(ArcstoreClient client) {
+        waitUntil(() -> client.getStatus().nodes().stream()
+                .allMatch(node -> node.getReplicas().stream().allMatch(ReplicaStatus::isVoter)));
     }
 
     private static int countDocuments(ArcstoreClient client) {

@@ -76,10 +76,6 @@ public final class TestNode {
         return client.callNode(address, request, TIMEOUT);
     }
 
-    public boolean isRunning() {
-        return !termination.isDone();
-    }
-
     public void stopNode() throws InterruptedException, ExecutionException {
         client.close();
         runner.requestStop();

@@ -2,10 +2,12 @@ package io.arcstore.cli.cluster;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
+import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.planner.InitialPlacement;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -87,43 +90,88 @@ final class ClusterStartup implements AutoCloseable {
         awaitNodes(addresses, status -> status.epoch() > 0);
     }
 
-    /**
-     * Creates the cluster, or completes an interrupted creation, and returns its id. To a node that has lost its disk since,
-     * a repetition gives the state of epoch 1, which is as safe as any other old disk.
-     */
+    /** Creates the cluster, or completes an interrupted creation, and returns its id. It creates nothing on a node that has lost its disk. */
     String initializeCluster(List<String> addresses, ClusterSettings settings) {
-        List<Response.NodeDescription> nodes =
+        Map<String, Response.NodeDescription> nodes =
                 callAll(addresses, new Request.DescribeNode(), Response.NodeDescription.class);
-        List<Member> members = nodes.stream()
-                .map(Response.NodeDescription::member)
-                .sorted(Comparator.comparingInt((Member member) -> member.id().length())
-                        .thenComparing(Member::id))
-                .toList();
-        TopologyDelta draft = InitialPlacement.create("", settings, members);
-        // The id ends with a digest of epoch 1, so that a repetition cannot create different arcs under the same id.
+        Map<Member, String> addressesByMember = new TreeMap<>(
+                Comparator.comparingInt((Member member) -> member.id().length())
+                        .thenComparing(Member::id)
+                        .thenComparing(Member::address));
+        nodes.forEach((address, node) -> addressesByMember.put(node.member(), address));
+        TopologyDelta draft = InitialPlacement.create("", settings, List.copyOf(addressesByMember.keySet()));
+        // The id ends with a digest of epoch 1, by which a repetition recognizes its cluster.
         String suffix = "-"
                 + UUID.nameUUIDFromBytes(Codec.of(TopologyDelta.class).encode(draft))
                         .toString()
                         .substring(24);
-        String clusterId = nodes.stream()
+        String clusterId = findClusterId(nodes.values(), suffix)
+                .orElseGet(() -> createCluster(List.copyOf(addressesByMember.values()), draft, suffix));
+        callAll(addresses, new Request.CompleteCreation(clusterId), Response.Done.class);
+        awaitNodes(addresses, status -> status.epoch() > 0);
+        if (!Polling.waitUntil(REDUNDANCY_TIMEOUT, () -> hasReplicaOfEachArc(addresses))) {
+            throw new ArcstoreException(
+                    ErrorCode.UNAVAILABLE, "cluster " + clusterId + " exists, but " + pendingReason);
+        }
+        return clusterId;
+    }
+
+    /** Returns the id of the cluster. The first node decides between concurrent commands, which all have the same order of {@code addresses}. */
+    private String createCluster(List<String> addresses, TopologyDelta draft, String suffix) {
+        String clusterId = UUID.randomUUID().toString().substring(0, 23) + suffix;
+        TopologyDelta whole = new TopologyDelta(clusterId, 0, draft.epoch(), draft.cluster(), draft.placements());
+        try {
+            callAll(addresses.subList(1, addresses.size()), new Request.PrepareCreation(whole), Response.Done.class);
+            callAll(addresses.subList(0, 1), new Request.Initialize(whole), Response.Done.class);
+            return clusterId;
+        } catch (ArcstoreException failure) {
+            if (failure.getCode() != ErrorCode.INVALID_REQUEST) {
+                throw failure;
+            }
+            return findClusterId(
+                            callAll(addresses, new Request.DescribeNode(), Response.NodeDescription.class)
+                                    .values(),
+                            suffix)
+                    .orElseThrow(() -> failure);
+        }
+    }
+
+    /** Returns the id of the cluster that some of {@code nodes} belong to. Throws if one belongs to a cluster without {@code suffix}, or to a second one. */
+    private static Optional<String> findClusterId(Collection<Response.NodeDescription> nodes, String suffix) {
+        Optional<String> clusterId = nodes.stream()
                 .map(Response.NodeDescription::clusterId)
                 .filter(id -> id != null && id.endsWith(suffix))
-                .findFirst()
-                .orElse(UUID.randomUUID().toString().substring(0, 23) + suffix);
+                .findFirst();
         for (Response.NodeDescription node : nodes) {
-            if (node.clusterId() != null && !node.clusterId().equals(clusterId)) {
+            if (node.clusterId() != null && !node.clusterId().equals(clusterId.orElse(null))) {
                 throw new ArcstoreException(
                         ErrorCode.INVALID_REQUEST,
                         "node " + node.member().id() + " already belongs to cluster " + node.clusterId()
-                                + ", which was created with other nodes or settings; new nodes join it with 'arcstore node run --seeds'");
+                                + ", which was created with other nodes, other settings or another release; new nodes join it with 'arcstore node run --seeds'");
             }
         }
-        callAll(
-                addresses,
-                new Request.Initialize(
-                        new TopologyDelta(clusterId, 0, draft.epoch(), draft.cluster(), draft.placements())),
-                Response.Done.class);
         return clusterId;
+    }
+
+    /** Considers only the arcs whose owners are all at {@code addresses}. */
+    private boolean hasReplicaOfEachArc(List<String> addresses) {
+        Collection<Placement> placements =
+                findTopology(addresses).map(Topology::getPlacements).orElse(List.of());
+        Collection<Response.NodeStatus> statuses = fetchStatuses(addresses).values();
+        Set<String> nodeIds = statuses.stream().map(Response.NodeStatus::nodeId).collect(Collectors.toSet());
+        Set<Long> arcIds = statuses.stream()
+                .flatMap(status -> status.replicas().stream())
+                .map(replica -> replica.arc().id())
+                .collect(Collectors.toSet());
+        for (Placement placement : placements) {
+            Arc arc = placement.arc();
+            if (!arcIds.contains(arc.id()) && nodeIds.containsAll(arc.owners())) {
+                pendingReason = "the data of arc " + arc.id() + " is missing on " + String.join(", ", arc.owners())
+                        + "; start each node on its own data directory";
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Waits until every arc has a leader, and then for a limited time until every owner votes. */
@@ -225,10 +273,12 @@ final class ClusterStartup implements AutoCloseable {
         return statuses;
     }
 
-    private <T extends Response> List<T> callAll(List<String> addresses, Request request, Class<T> responseType) {
-        return callNodes(addresses, request, CALL_TIMEOUT).values().stream()
-                .map(response -> response.requireType(responseType))
-                .toList();
+    private <T extends Response> Map<String, T> callAll(
+            List<String> addresses, Request request, Class<T> responseType) {
+        Map<String, T> results = new LinkedHashMap<>();
+        callNodes(addresses, request, CALL_TIMEOUT)
+                .forEach((address, response) -> results.put(address, response.requireType(responseType)));
+        return results;
     }
 
     private Map<String, Response> callNodes(Collection<String> addresses, Request request, Duration callTimeout) {

@@ -12,7 +12,9 @@ public enum MetadataKind {
     /** The descriptor of a snapshot whose documents are only partly stored or, with a negative id, of a retained range. */
     PARTIAL_SNAPSHOT(4),
     /** The descriptor of a replica that a salvage has frozen. */
-    FROZEN_REPLICA(5);
+    FROZEN_REPLICA(5),
+    /** The first topology of each cluster whose creation a node without a cluster is prepared for. */
+    PREPARED_TOPOLOGY(10);
 
     final byte prefix;
 
