@@ -90,6 +90,10 @@ public final class Main {
                 .setExpandAtFiles(false) // A coordinate can start with '@'.
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
+                .setExecutionStrategy(parseResult -> {
+                    ArgumentEncoding.requireUtf8(parseResult);
+                    return new CommandLine.RunLast().execute(parseResult);
+                })
                 .setParameterExceptionHandler(Main::reportUsageError)
                 .setExecutionExceptionHandler(Failures::reportFailure);
     }

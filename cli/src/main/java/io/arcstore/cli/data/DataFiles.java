@@ -1,6 +1,10 @@
 package io.arcstore.cli.data;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.arcstore.cli.backup.GzipInput;
 import io.arcstore.cli.console.Failures;
@@ -14,8 +18,13 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.LineNumberReader;
 import java.io.OutputStream;
 import java.io.PushbackInputStream;
+import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -36,11 +45,10 @@ final class DataFiles {
     static InputStream openInput(String name) throws IOException {
         InputStream source = name.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(Path.of(name));
         try {
-            if (isGzip(name) && Files.isRegularFile(Path.of(name))) {
-                verifyGzipFile(Path.of(name));
+            if (isGzip(name)) {
+                source = openVerifiedGzip(Path.of(name), source);
             }
-            PushbackInputStream input =
-                    new PushbackInputStream(isGzip(name) ? new GzipInput(source) : source, BYTE_ORDER_MARK.length);
+            PushbackInputStream input = new PushbackInputStream(source, BYTE_ORDER_MARK.length);
             byte[] prefix = input.readNBytes(BYTE_ORDER_MARK.length);
             if (!Arrays.equals(prefix, BYTE_ORDER_MARK)) {
                 refuseOtherEncodings(prefix);
@@ -87,13 +95,33 @@ final class DataFiles {
         });
     }
 
-    /** The checksum of a member follows its data, so a single pass would store damaged documents before it failed. */
-    private static void verifyGzipFile(Path file) throws IOException {
-        try (InputStream source = Files.newInputStream(file);
-                InputStream input = new GzipInput(source)) {
-            input.transferTo(OutputStream.nullOutputStream());
-        } catch (EOFException _) {
-            // The data before a truncation is intact, and the second pass reports the line at which it ends.
+    /**
+     * Reads {@code file} twice, because the checksum of a member follows its data. Damage can decode to other text and then look like a
+     * truncation, so nothing of a truncated file is returned either. It closes {@code source}, the open stream of {@code file}.
+     */
+    private static InputStream openVerifiedGzip(Path file, InputStream source) throws IOException {
+        boolean isPipe = !Files.isRegularFile(file);
+        FileChannel channel = isPipe
+                ? FileChannel.open(Files.createTempFile("arcstore", ".gz"), READ, WRITE, DELETE_ON_CLOSE)
+                : FileChannel.open(file);
+        try (source) {
+            if (isPipe) {
+                source.transferTo(Channels.newOutputStream(channel));
+            }
+            verifyGzip(Channels.newInputStream(channel.position(0)));
+            return new GzipInput(Channels.newInputStream(channel.position(0)));
+        } catch (IOException failure) {
+            channel.close();
+            throw failure;
+        }
+    }
+
+    private static void verifyGzip(InputStream source) throws IOException {
+        LineNumberReader reader = new LineNumberReader(new InputStreamReader(new GzipInput(source), ISO_8859_1));
+        try {
+            reader.transferTo(Writer.nullWriter());
+        } catch (EOFException truncation) {
+            throw new IOException("line " + (reader.getLineNumber() + 1) + ": " + truncation.getMessage(), truncation);
         }
     }
 

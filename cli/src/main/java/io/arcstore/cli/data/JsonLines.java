@@ -1,5 +1,8 @@
 package io.arcstore.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.json.JsonLineWriter;
 import io.arcstore.model.json.JsonReader;
@@ -10,10 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The format of import and export: one {@code {"coordinate", "document"}} object per line. */
 final class JsonLines {
+    static final String FORMAT_HINT = "expected JSON Lines, with one whole record on each line"
+            + " (convert a JSON array with jq -c '.[]', and indented records with jq -c '.')";
+
     private JsonLines() {}
 
     static Operation parseRecord(byte[] line) {
-        return JsonReader.parse(line, ErrorCode.INVALID_DOCUMENT, "record", JsonLines::readRecord);
+        try {
+            return JsonReader.parse(line, ErrorCode.INVALID_DOCUMENT, "record", JsonLines::readRecord);
+        } catch (ArcstoreException invalid) {
+            String text = new String(line, UTF_8).strip();
+            throw text.startsWith("{") && text.endsWith("}")
+                    ? invalid
+                    : new ArcstoreException(invalid.getCode(), invalid.getMessage() + "; " + FORMAT_HINT);
+        }
     }
 
     static void writeRecord(OutputStream stream, Document document) {

@@ -55,7 +55,8 @@ final class LineReader {
             line.write(buffer, position, end - position);
             if (line.size() > maxLineBytes) {
                 throw new ArcstoreException(
-                        ErrorCode.TOO_LARGE, "the line exceeds the limit of " + maxLineBytes + " bytes");
+                        ErrorCode.TOO_LARGE,
+                        "the line exceeds the limit of " + maxLineBytes + " bytes; " + JsonLines.FORMAT_HINT);
             }
             position = end;
             if (end < limit) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ErrorCode;
@@ -216,6 +217,16 @@ class DestructiveRequestsIT {
     }
 
     @Test
+    void argumentThatIsNotUtf8DoesNotReachTheCoordinateWithAReplacementCharacter() {
+        client.put("users/M\uFFFDller", "1".getBytes(UTF_8));
+
+        deleteWithOctalEscapes("users/M\\344ller").requireFailure(2, "is not valid UTF-8");
+        assertThat(client.get("users/M\uFFFDller")).isPresent();
+        deleteWithOctalEscapes("users/M\\357\\277\\275ller").requireSuccess();
+        assertThat(client.get("users/M\uFFFDller")).isEmpty();
+    }
+
+    @Test
     void importStoresEveryGzipMember() throws IOException {
         Path file = Files.write(directory.resolve("members.jsonl.gz"), encodeGzip(formatRecord("users/7")));
         Files.write(file, encodeGzip(formatRecord("users/8")), StandardOpenOption.APPEND);
@@ -230,6 +241,13 @@ class DestructiveRequestsIT {
         content[new String(content, ISO_8859_1).indexOf("1000")] = '9';
         Path file = Files.write(directory.resolve("damaged.jsonl.gz"), content);
         cluster.run("import", file.toString()).requireFailure(1, "IO_ERROR", "corrupt");
+    }
+
+    /** Java cannot pass invalid bytes to a process, so a shell expands {@code coordinate}. */
+    private static CommandResult deleteWithOctalEscapes(String coordinate) {
+        ProcessBuilder builder = cluster.createBuilder(TestCluster.LAUNCHER, "delete");
+        builder.command().addAll(0, List.of("sh", "-c", "exec \"$@\" \"$(printf \"$0\")\"", coordinate));
+        return CommandResult.run(builder);
     }
 
     /** Sends a batch that deletes the order after {@code operation}. */

@@ -2,6 +2,7 @@ package io.arcstore.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.cli.console.Failures;
@@ -12,6 +13,7 @@ import io.arcstore.routing.Operation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -75,17 +77,68 @@ class ImporterTest {
     }
 
     @Test
-    void reportsATruncatedGzipFile() throws IOException {
-        Path file = directory.resolve("records.gz");
-        DataFiles.writeFile(
-                file.toString(), stream -> stream.write(formatRecords(20_000).getBytes(UTF_8)));
-        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
-        Importer.Result result = importFile(file.toString());
-        assertThat(result.failure().cause()).isInstanceOf(IOException.class);
-        assertThat(result.storedCount())
-                .isPositive()
-                .isEqualTo(stored.size())
-                .isEqualTo(result.failure().lineNumber() - 1);
+    void storesNothingOfATruncatedGzipFileAndNamesTheLineWhereItEnds() throws IOException {
+        byte[] content = encodeGzip(formatRecords(20_000));
+
+        assertThatIOException()
+                .isThrownBy(() -> importGzip(Arrays.copyOf(content, content.length / 2)))
+                .withMessageMatching(".*line \\d{4,5}: the gzip data is truncated.*");
+        assertThatIOException()
+                .isThrownBy(() -> importGzip(Arrays.copyOf(content, content.length - 1)))
+                .withMessageContaining("line 20001: the gzip data is truncated");
+        assertThat(stored).isEmpty();
+    }
+
+    /** The decoder takes zeros for repetitions of earlier text, and then reports a truncation. */
+    @Test
+    void storesNothingOfAGzipFileWhoseEndIsOverwrittenWithZeros() throws IOException {
+        byte[] content = encodeGzip(formatRecords(300));
+
+        for (int offset = content.length - 8; offset > content.length / 2; offset--) {
+            Arrays.fill(content, offset, content.length, (byte) 0);
+            assertThatIOException().isThrownBy(() -> importGzip(content));
+        }
+        assertThat(stored).isEmpty();
+    }
+
+    @Test
+    void storesNothingOfDamagedGzipDataFromANamedPipe() throws Exception {
+        byte[] content = encodeGzip(formatRecords(300));
+        content[content.length - 8] ^= 1;
+        Path source = Files.write(directory.resolve("source"), content);
+        String pipe = directory.resolve("pipe.gz").toString();
+        assertThat(new ProcessBuilder("mkfifo", pipe).start().waitFor()).isZero();
+        Process writer = new ProcessBuilder("cp", source.toString(), pipe).start();
+
+        assertThatIOException().isThrownBy(() -> importFile(pipe)).withMessageContaining("corrupt");
+        assertThat(writer.waitFor()).isZero();
+        assertThat(stored).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 512, 200_000})
+    void takesZeroPaddingOnlyAfterTheLastGzipMember(int paddingBytes) throws IOException {
+        byte[] member = encodeGzip(formatRecords(300));
+
+        assertThatIOException().isThrownBy(() -> importGzip(member, new byte[paddingBytes], member));
+        assertThat(stored).isEmpty();
+        assertThat(importGzip(member, member, new byte[paddingBytes])).isEqualTo(new Importer.Result(600, 0, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[{\"coordinate\": \"a/b\", \"document\": 1}]",
+                "[\n  {\"coordinate\": \"a/b\", \"document\": 1}\n]",
+                "{\n  \"coordinate\": \"a/b\",\n  \"document\": 1\n}",
+                "{\"coordinate\": \"a/b\", \"document\": 1},",
+                "coordinate,document\na/b,1"
+            })
+    void namesTheExpectedFormatForOtherFormats(String text) {
+        Importer.Result result = importText(text, this::storeBatch);
+
+        assertThat(result.failure().cause()).hasMessageContainingAll("expected JSON Lines", "jq -c");
+        assertThat(stored).isEmpty();
     }
 
     @Test
@@ -140,6 +193,22 @@ class ImporterTest {
                 }))
                 .hasMessage("connection lost");
         assertThat(file).hasContent("old");
+    }
+
+    private byte[] encodeGzip(String text) throws IOException {
+        Path file = directory.resolve("member.gz");
+        DataFiles.writeFile(file.toString(), stream -> stream.write(text.getBytes(UTF_8)));
+        return Files.readAllBytes(file);
+    }
+
+    private Importer.Result importGzip(byte[]... parts) throws IOException {
+        Path file = directory.resolve("records.gz");
+        try (OutputStream stream = Files.newOutputStream(file)) {
+            for (byte[] part : parts) {
+                stream.write(part);
+            }
+        }
+        return importFile(file.toString());
     }
 
     private Importer.Result importFile(String file) throws IOException {
