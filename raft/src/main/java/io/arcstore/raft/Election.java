@@ -40,6 +40,9 @@ final class Election {
     private boolean isBlockedByLogLoss;
     private boolean isBlockedByOldCopies;
 
+    /** The latest log end among the candidates that this replica has refused while it had no state. */
+    private @Nullable LogPosition bestRefusedEnd;
+
     private static final class Round {
         final VoteRequest request;
         final boolean hasTermGap;
@@ -90,7 +93,17 @@ final class Election {
     }
 
     boolean isBlockedByLogLoss() {
-        return isBlockedByLogLoss;
+        RaftLog log = replica.log;
+        return replica.hasState()
+                ? isBlockedByLogLoss
+                : bestRefusedEnd != null
+                        && log.getPosition(log.getCommitIndex()).isAfter(bestRefusedEnd)
+                        && host.getLostNodes().containsAll(getAwaitedNodes());
+    }
+
+    /** Returns the last index of the best candidate that was asked for a snapshot, or Long.MAX_VALUE. */
+    long getCandidateIndex() {
+        return bestRefusedEnd == null ? Long.MAX_VALUE : bestRefusedEnd.index();
     }
 
     boolean isBlockedByOldCopies() {
@@ -98,6 +111,7 @@ final class Election {
     }
 
     void onLeaderFound() {
+        bestRefusedEnd = null;
         isBlockedByOldCopies = false;
         isBlockedByLogLoss = false;
         round = null;
@@ -107,6 +121,7 @@ final class Election {
 
     /** Makes the next round start soon, because the set of reachable nodes has changed. */
     void resetBackoff() {
+        bestRefusedEnd = null;
         failedRoundCount = 0;
         if (round == null || round.request.isPreVote()) {
             isScheduled = false;
@@ -128,6 +143,9 @@ final class Election {
     void onVoteRequest(String candidateId, VoteRequest request) {
         boolean hasLaterLog = replica.log.getEnd().isAfter(getLogEnd(request));
         boolean isGranted = !hasLaterLog;
+        if (hasLaterLog && !replica.log.isAttachedToState()) {
+            requestStateFromCandidate(candidateId, getLogEnd(request));
+        }
         if (request.isPreVote()) {
             replica.forgetLeader(candidateId);
             replica.contactFollower(candidateId);
@@ -160,6 +178,18 @@ final class Election {
         if (round != null && round.request.round() == reply.round() && reply.isGranted()) {
             round.voteTracker.addVote(voterId, reply);
             countVotes(round, false);
+        }
+    }
+
+    /** Without a state this replica cannot stand, and no candidate with an earlier log gets its vote. */
+    private void requestStateFromCandidate(String candidateId, LogPosition candidateEnd) {
+        replica.forgetLeader(candidateId);
+        if (replica.hasLiveLeader()) {
+            return;
+        }
+        bestRefusedEnd = bestRefusedEnd == null ? candidateEnd : LogPosition.max(bestRefusedEnd, candidateEnd);
+        if (!replica.log.getPosition(replica.log.getBaseIndex()).isAfter(candidateEnd)) {
+            host.requestSnapshot(candidateId);
         }
     }
 

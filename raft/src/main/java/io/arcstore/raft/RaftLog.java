@@ -54,7 +54,11 @@ public final class RaftLog {
     }
 
     public LogPosition getEnd() {
-        return new LogPosition(getLastTerm(), lastIndex);
+        return getPosition(lastIndex);
+    }
+
+    public LogPosition getPosition(long index) {
+        return new LogPosition(getTerm(index), index);
     }
 
     /** Returns a bound of the entries that this replica may have acknowledged and no longer holds, or {@link LogPosition#NONE}. */
@@ -139,11 +143,15 @@ public final class RaftLog {
         return getByteOffset(toIndex) - getByteOffset(afterIndex);
     }
 
-    /** Returns the latest membership, committed or not, or null if the replica has never had a state. */
+    /** Returns the latest membership, committed or not, or null if neither a state nor an entry has supplied one. */
     public @Nullable Membership getMembership() {
         return membershipIndexes.isEmpty()
                 ? baseMembership
                 : getSlotEntry(membershipIndexes.getLast()).membership();
+    }
+
+    boolean isAttachedToState() {
+        return baseMembership != null;
     }
 
     /** Returns the index of the latest membership, or an index of the committed prefix if that is compacted. */
@@ -341,7 +349,8 @@ public final class RaftLog {
         }
     }
 
-    void reset(long index, long term) {
+    /** Drops all entries and the commit index, and continues after the entry {@code index} of {@code term}. */
+    public void reset(long index, long term) {
         Arrays.fill(entries, null);
         Arrays.fill(compactedKeys, Entry.ALL_KEYS);
         membershipIndexes.clear();

@@ -35,13 +35,13 @@ public final class RaftNode {
     private boolean hasState;
     private TargetConfiguration targetConfiguration = TargetConfiguration.NONE;
 
-    /** Creates a follower on a durable log. If the log has no membership, the replica waits for a snapshot. */
+    /** Creates a follower on a durable log. Unless that is attached to a state, the replica waits for a snapshot. */
     public RaftNode(Voter self, RaftLog log, RaftHost host) {
         this.self = self;
         this.log = log;
         this.host = host;
         this.term = log.getCurrentTerm();
-        this.hasState = log.getMembership() != null;
+        this.hasState = log.isAttachedToState();
         this.persistence = new LogPersistence(log, host, this::onDurable);
         this.election = new Election(this);
         this.follower = new Follower(this);
@@ -104,7 +104,19 @@ public final class RaftNode {
         return hasLiveLeader() ? List.of() : election.getAwaitedNodes();
     }
 
-    /** Returns whether an election has failed only because too many of the voters have lost entries. */
+    /**
+     * Returns the committed entry that the source of a snapshot should reach. A candidate or a new leader may hold it without
+     * knowing that it is committed, and may need this replica to commit anything.
+     */
+    public LogPosition getSnapshotTarget() {
+        long index = Math.min(log.getCommitIndex(), election.getCandidateIndex());
+        return log.getPosition(Math.max(index, log.getBaseIndex()));
+    }
+
+    /**
+     * Returns whether an election has failed only because too many of the voters have lost entries, or because only this replica,
+     * which has no state, holds some committed ones.
+     */
     public boolean isBlockedByLogLoss() {
         return election.isBlockedByLogLoss();
     }

@@ -32,6 +32,8 @@ public final class DurableReplica {
 
     ReplicaState state;
 
+    private boolean isSnapshotRecordUnsynced;
+
     /** The readable slices that no state machine can apply, until they are saved. */
     List<Supplier<LogSlice>> disconnectedSlices = List.of();
 
@@ -81,14 +83,17 @@ public final class DurableReplica {
     /** Records that the log was replaced by a snapshot that is durable in the document store. */
     public void recordSnapshot() {
         sharedLog.appendRequired(new SnapshotInstalled(getId(), log.getEnd()));
+        isSnapshotRecordUnsynced = true;
+        sharedLog.runWhenDurable(() -> isSnapshotRecordUnsynced = false);
     }
 
-    public int countDisconnectedSlices() {
-        return hasLostEntries() ? disconnectedSlices.size() : 0;
+    /** Returns false while only the state machine shows a restart how far this replica has acknowledged. */
+    public boolean canDiscardState() {
+        return !isSnapshotRecordUnsynced;
     }
 
-    public LogSlice readDisconnectedSlice(int sliceIndex) {
-        return disconnectedSlices.get(sliceIndex).get();
+    public List<Supplier<LogSlice>> listDisconnectedSlices() {
+        return hasLostEntries() ? disconnectedSlices : List.of();
     }
 
     public void releaseDisconnectedSlices() {
@@ -123,7 +128,7 @@ public final class DurableReplica {
     }
 
     /** Returns the entries of the log, one in each slice, followed by the disconnected slices. */
-    List<Supplier<LogSlice>> listReadableSlices() {
+    public List<Supplier<LogSlice>> listReadableSlices() {
         List<Supplier<LogSlice>> slices = new ArrayList<>();
         for (long index = log.getBaseIndex(); index < log.getLastIndex(); index++) {
             long previousIndex = index;

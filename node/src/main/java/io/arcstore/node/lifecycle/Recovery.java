@@ -1,5 +1,6 @@
 package io.arcstore.node.lifecycle;
 
+import io.arcstore.model.Arc;
 import io.arcstore.node.wal.ReplicaId;
 import io.arcstore.node.wal.SharedLog;
 import io.arcstore.node.wal.WalCodec;
@@ -47,6 +48,7 @@ final class Recovery implements SharedLog.ReplayListener {
     private final Version2Splits version2Splits = new Version2Splits();
     private long loadableBytes;
     private boolean hasLostRecords;
+    private boolean hasOldCopies;
 
     private Recovery(Map<Long, LogPosition> storedPositions, LongFunction<LogSlice> sliceReader, long maxEntryBytes) {
         this.storedPositions = storedPositions;
@@ -91,11 +93,14 @@ final class Recovery implements SharedLog.ReplayListener {
 
     /**
      * A replica that a listing omits is created later, so an earlier gap holds none of its records. The exception is the child of a
-     * parent with an unbounded loss, which may apply a split for the second time.
+     * parent with an unbounded loss, which may apply a split for the second time, also after a checkpoint has deleted the gap.
+     * Likewise, a replica whose creation is in no record may be the child of an old copy.
      */
     private void replayListing(List<ReplicaSummary> summaries) {
         summaries.forEach(summary -> getHistory(summary.descriptor().id()).replaySummary(summary));
-        hasLostRecords &= summaries.stream()
+        hasOldCopies =
+                summaries.stream().anyMatch(summary -> summary.hardState().isOldCopy());
+        hasLostRecords = summaries.stream()
                 .anyMatch(summary -> summary.hardState().lostEnd().equals(LogPosition.UNBOUNDED));
     }
 
@@ -130,6 +135,7 @@ final class Recovery implements SharedLog.ReplayListener {
         ReplicaHistory history = histories.get(id.arcId());
         if (history == null || !history.descriptor.id().equals(id)) {
             history = startHistory(new ReplicaDescriptor(id, 0, null));
+            history.log.setOldCopy(hasOldCopies && id.arcId() != Arc.CONTROLLER_ID);
             if (hasLostRecords) {
                 history.markUnverified();
             }
@@ -157,7 +163,7 @@ final class Recovery implements SharedLog.ReplayListener {
             return new RecoveredReplica(
                     history.descriptor,
                     ReplicaState.EMPTY,
-                    history.createEmptyLog(),
+                    history.resolveDetachedLog(),
                     ReplicaHistory.NO_INCARNATION,
                     history.unstoredAddresses);
         }
@@ -167,7 +173,7 @@ final class Recovery implements SharedLog.ReplayListener {
                 isStored ? ReplicaState.STORED : ReplicaState.AWAITING_SPLIT,
                 history.log,
                 history.getIntactIncarnationId(),
-                history.disconnectedAddresses);
+                isStored ? history.disconnectedAddresses : history.unstoredAddresses);
     }
 
     /** Returns whether the parent holds the unapplied entry of {@code origin}, and if so marks that entry as committed. */
@@ -175,6 +181,7 @@ final class Recovery implements SharedLog.ReplayListener {
         RecoveredReplica parent = resolved.get(origin.parentArcId());
         LogPosition split = origin.position();
         if (parent == null
+                || parent.state() == ReplicaState.EMPTY
                 || parent.log().getTerm(split.index()) != split.term()
                 || Objects.requireNonNull(histories.get(origin.parentArcId())).getStartIndex() >= split.index()) {
             return false;

@@ -23,7 +23,7 @@ final class ReplicaHistory {
     /** The log addresses of the slices that follow a gap. */
     final List<Long> disconnectedAddresses = new ArrayList<>();
 
-    /** Without a stored state machine, the log addresses of all slices. They are disconnected unless a split recreates that machine. */
+    /** Without a stored state machine, the log addresses of all slices. They are saved if the log lacks any of their entries. */
     final List<Long> unstoredAddresses = new ArrayList<>();
 
     ReplicaDescriptor descriptor;
@@ -40,6 +40,9 @@ final class ReplicaHistory {
     /** Whether records of the shared log were lost, and no summary of this replica has followed. */
     private boolean isUnverified;
 
+    /** Whether records of the shared log were lost at any time since this history began. */
+    private boolean hasMissedRecords;
+
     ReplicaHistory(ReplicaDescriptor descriptor, @Nullable LogPosition storedPosition) {
         this.descriptor = descriptor;
         this.storedPosition = storedPosition;
@@ -55,12 +58,19 @@ final class ReplicaHistory {
     /** Returns the index up to which the replica needs no entries. */
     long getStartIndex() {
         LogPosition start = findStartPosition();
-        return start == null ? Long.MAX_VALUE : start.index();
+        return start == null ? 0 : start.index();
     }
 
     /** Returns false if {@code slice} follows a gap, so that its entries cannot be used. */
     boolean replaySlice(LogSlice slice) {
-        boolean isConnected = log.replay(slice, getStartIndex());
+        if (storedPosition == null && slice.previousIndex() < log.getBaseIndex()) {
+            // The replay began among the records that a checkpoint was deleting, and this is that checkpoint.
+            expectedEnd = LogPosition.max(expectedEnd, log.getEnd());
+            log.reset(slice.previousIndex(), slice.previousTerm());
+        }
+        // In an intact log, only a checkpoint or a snapshot leaves a gap. A deleted state machine has covered it.
+        boolean allowsGap = storedPosition == null && (!hasMissedRecords || log.getLastIndex() == 0);
+        boolean isConnected = log.replay(slice, allowsGap ? Long.MAX_VALUE : getStartIndex());
         if (!isConnected) {
             expectedEnd = LogPosition.max(expectedEnd, slice.getEnd());
         }
@@ -75,14 +85,7 @@ final class ReplicaHistory {
     }
 
     void replaySummary(ReplicaSummary summary) {
-        SplitOrigin origin = summary.descriptor().origin();
-        if (origin != null
-                && findStartPosition() == null
-                && log.getBaseIndex() > origin.position().index()) {
-            // Without the creation record, the replay has dropped entries that this child needs. The checkpoint that
-            // deleted that record repeats them.
-            connectLogTo(origin.position());
-        }
+
         descriptor = summary.descriptor();
         replayHardState(summary.hardState());
         listedEnd = summary.logEnd();
@@ -94,15 +97,15 @@ final class ReplicaHistory {
 
     /** Makes the log continue from {@code start}. Entries that do not connect to it are lost. */
     void alignLog(LogPosition start) {
-        connectLogTo(start);
-        LogPosition knownEnd = computeKnownEnd();
-        log.setLostEnd(knownEnd.isAfter(log.getEnd()) ? knownEnd : LogPosition.NONE);
+        expectedEnd = LogPosition.max(expectedEnd, log.getEnd());
+        log.alignToState(start.index(), start.term());
+        recordLossUpTo(computeKnownEnd());
     }
 
-    /** Returns the log of a replica that continues without a state machine, and so without its entries. */
-    RaftLog createEmptyLog() {
-        log.setLostEnd(LogPosition.max(computeKnownEnd(), listedEnd));
-        return log.createEmptySuccessor();
+    /** Returns the log of a replica that has no state machine. Its entries stay, unless no committed entry is known to precede them. */
+    RaftLog resolveDetachedLog() {
+        recordLossUpTo(LogPosition.max(computeKnownEnd(), listedEnd));
+        return log.getCommitIndex() < log.getBaseIndex() ? log.createEmptySuccessor() : log;
     }
 
     void markUnverified() {
@@ -114,9 +117,8 @@ final class ReplicaHistory {
         return isUnverified || expectedEnd.isAfter(log.getEnd()) ? NO_INCARNATION : incarnationId;
     }
 
-    private void connectLogTo(LogPosition start) {
-        expectedEnd = LogPosition.max(expectedEnd, log.getEnd());
-        log.alignToState(start.index(), start.term());
+    private void recordLossUpTo(LogPosition knownEnd) {
+        log.setLostEnd(knownEnd.isAfter(log.getEnd()) ? knownEnd : LogPosition.NONE);
     }
 
     private LogPosition computeKnownEnd() {

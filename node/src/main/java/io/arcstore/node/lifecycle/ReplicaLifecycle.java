@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A destruction is logged only once the store has flushed it, and with it the splits of the replica and the topology that
  *       removed it. Until then the arc cannot return.
  *   <li>An incarnation id outlives its process only with all that the incarnation has acknowledged.
+ *   <li>A log outlives its state machine. Its entries go only when a durable state covers them, when their own arc has moved away,
+ *       or through {@link #discardEntries}.
  * </ul>
  */
 public final class ReplicaLifecycle implements Checkpointer.Source {
@@ -103,6 +105,11 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
             lastGeneration =
                     Math.max(lastGeneration, recovered.descriptor().id().generation());
         });
+        // The store may be ahead of the log, which must show that position before the state machine can go.
+        replicas.values().stream()
+                .filter(replica -> replica.state == ReplicaState.STORED
+                        && replica.getLog().getBaseIndex() == replica.getLog().getLastIndex())
+                .forEach(DurableReplica::recordSnapshot);
         appendListing();
         log.flush();
         return verification;
@@ -125,11 +132,12 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
         return existing.state == ReplicaState.EMPTY ? openReplica(existing) : null;
     }
 
-    /** Opens the replica of an arc that the split at {@code origin} has created. It replaces an empty replica of that arc. */
+    /** Opens the replica of an arc that the split at {@code origin} has created. It continues an earlier log that starts there. */
     public DurableReplica openChild(long arcId, SplitOrigin origin) {
         DurableReplica parent = getReplica(origin.parentArcId());
         DurableReplica existing = replicas.get(arcId);
-        if (existing != null && existing.state == ReplicaState.AWAITING_SPLIT) {
+        if (existing != null
+                && existing.getLog().getPosition(origin.position().index()).equals(origin.position())) {
             return openReplica(existing);
         }
         RaftLog childLog = existing == null ? new RaftLog() : existing.getLog().createEmptySuccessor();
@@ -141,8 +149,16 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
         // With the parent's incarnation id the child is a voter at once. An earlier child may have used and discarded
         // that id.
         boolean isFirstApplication = origin.position().index() > parent.recoveredCommitIndex;
-        return createReplica(
+        DurableReplica child = createReplica(
                 arcId, origin, isFirstApplication ? parent.getIncarnationId() : host.createIncarnationId(), childLog);
+        child.disconnectedSlices = existing == null ? List.of() : existing.listReadableSlices();
+        return child;
+    }
+
+    /** Replaces a replica without a state machine by an empty one, which reports its entries as lost. The caller has saved them. */
+    public void discardEntries(long arcId) {
+        RaftLog successorLog = getReplica(arcId).getLog().createEmptySuccessor();
+        createReplica(arcId, null, host.createIncarnationId(), successorLog).state = ReplicaState.EMPTY;
     }
 
     /** Returns the replicas in every state. */
@@ -159,13 +175,7 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
     public void runMaintenance(long nowNanos, Predicate<DurableReplica> isUnplaced) {
         for (DurableReplica replica : List.copyOf(replicas.values())) {
             if (replica.state == ReplicaState.AWAITING_SPLIT && !isSplitPending(replica)) {
-                DurableReplica successor = createReplica(
-                        replica.getId().arcId(),
-                        null,
-                        host.createIncarnationId(),
-                        replica.getLog().createEmptySuccessor());
-                successor.state = ReplicaState.EMPTY;
-                successor.disconnectedSlices = replica.listReadableSlices();
+                replica.state = ReplicaState.EMPTY;
             } else if (replica.state == ReplicaState.EMPTY && isUnplaced.test(replica)) {
                 replica.state = ReplicaState.DESTROYING;
             }
@@ -182,31 +192,38 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
     @Override
     public boolean prepareCheckpoint() {
         long unloadedBytes = 0;
-        for (DurableReplica replica : replicas.values()) {
-            long appliedIndex = getAppliedIndex(replica);
-            unloadedBytes += appliedIndex == NO_STATE ? 0 : replica.getLog().getUnloadedBytes(appliedIndex);
+        for (DurableReplica replica : listReplicasWithLog()) {
+            unloadedBytes += replica.getLog().getUnloadedBytes(getCoveredIndex(replica));
         }
         if (unloadedBytes > maxEntryBytes
-                || replicas.values().stream().anyMatch(replica -> replica.countDisconnectedSlices() > 0)) {
+                || replicas.values().stream()
+                        .anyMatch(replica -> !replica.listDisconnectedSlices().isEmpty())) {
             return false;
         }
-        replicas.values().stream()
-                .filter(replica -> getAppliedIndex(replica) != NO_STATE)
-                .forEach(replica -> replica.getLog().loadCommands());
+        listReplicasWithLog().forEach(replica -> replica.getLog().loadCommands());
         return true;
     }
 
     @Override
     public void appendCheckpoint(long maxRetainedBytes) {
         appendListing();
-        for (DurableReplica replica : replicas.values()) {
-            long appliedIndex = getAppliedIndex(replica);
-            if (appliedIndex != NO_STATE) {
-                boolean isRetained =
-                        replica.getLog().getByteCount(0, appliedIndex) <= maxRetainedBytes / replicas.size();
-                replica.appendEntriesAfter(isRetained ? replica.getLog().getBaseIndex() : appliedIndex);
-            }
+        for (DurableReplica replica : listReplicasWithLog()) {
+            long coveredIndex = getCoveredIndex(replica);
+            boolean isRetained = replica.getLog().getByteCount(0, coveredIndex) <= maxRetainedBytes / replicas.size();
+            replica.appendEntriesAfter(isRetained ? replica.getLog().getBaseIndex() : coveredIndex);
         }
+    }
+
+    private List<DurableReplica> listReplicasWithLog() {
+        return replicas.values().stream()
+                .filter(replica -> replica.state != ReplicaState.DESTROYING
+                        && replica.getLog().getLastIndex() > 0)
+                .toList();
+    }
+
+    /** Returns the index after which a checkpoint keeps the entries. Without a state machine, it keeps them all. */
+    private long getCoveredIndex(DurableReplica replica) {
+        return Math.max(getAppliedIndex(replica), replica.getLog().getBaseIndex());
     }
 
     private DurableReplica getReplica(long arcId) {
@@ -256,7 +273,8 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
         host.flushStore(() -> {
             isFlushing = false;
             for (DurableReplica replica : destroying) {
-                if (replicas.remove(replica.getId().arcId(), replica)) {
+                if (replica.state == ReplicaState.DESTROYING
+                        && replicas.remove(replica.getId().arcId(), replica)) {
                     log.append(new ReplicaDestroyed(replica.getId()));
                 }
             }

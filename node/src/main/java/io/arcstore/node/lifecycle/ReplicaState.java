@@ -6,7 +6,7 @@ enum ReplicaState {
     STORED,
     /** The store is from before the split that created it. It keeps its entries until the parent applies that split again. */
     AWAITING_SPLIT,
-    /** It has only a hard state. It is opened when a peer addresses it. */
+    /** It has no state machine, but keeps its hard state and its entries. It is opened when a peer addresses it. */
     EMPTY,
     /** It has a Raft instance. */
     OPEN,

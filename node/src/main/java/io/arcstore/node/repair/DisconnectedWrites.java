@@ -2,20 +2,25 @@ package io.arcstore.node.repair;
 
 import io.arcstore.model.Arc;
 import io.arcstore.node.lifecycle.DurableReplica;
+import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogSlice;
 import io.arcstore.storage.api.SavedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves the readable entries that follow a gap in a damaged log, or a split that a damaged parent has skipped. No replica can
- * apply them, and the next checkpoint deletes them. Their files are pending: an accepted log loss keeps them, and a recovery from the other owners deletes them.
+ * Saves the readable entries that follow a gap in a damaged log. No replica can apply them, and the next checkpoint deletes them.
+ * Their files are pending: an accepted log loss keeps them, and a recovery from the other owners deletes them.
+ *
+ * <p>An accepted log loss also saves the logs of the replicas without a state machine, because it may discard them.
  */
 final class DisconnectedWrites {
     private static final Logger LOGGER = LoggerFactory.getLogger(DisconnectedWrites.class);
@@ -39,12 +44,11 @@ final class DisconnectedWrites {
         hasLastSaveFailed = false;
         try {
             for (DurableReplica replica : replicas.listDurableReplicas()) {
-                if (replica.getId().arcId() != Arc.CONTROLLER_ID) {
-                    saveReplica(replica);
-                }
+                saveSlices(replica.getId().arcId(), replica.listDisconnectedSlices());
                 replica.releaseDisconnectedSlices();
             }
             if (isPermanent) {
+                saveUnappliedWrites();
                 files.keepPendingFiles();
             }
             return true;
@@ -58,7 +62,8 @@ final class DisconnectedWrites {
     void runMaintenance() {
         // A repetition after each failure would fill the disk with partial files.
         if (!hasLastSaveFailed
-                && replicas.listDurableReplicas().stream().anyMatch(replica -> replica.countDisconnectedSlices() > 0)) {
+                && replicas.listDurableReplicas().stream()
+                        .anyMatch(replica -> !replica.listDisconnectedSlices().isEmpty())) {
             saveWrites(/* isPermanent= */ false);
         }
         if (mayHavePendingFiles && replicas.listDurableReplicas().stream().noneMatch(DurableReplica::hasLostEntries)) {
@@ -71,14 +76,24 @@ final class DisconnectedWrites {
         }
     }
 
-    private void saveReplica(DurableReplica replica) throws IOException {
-        MutationSaver saver = new MutationSaver(
-                files, replica.getId().arcId(), scheduler.getWallClockMillis(), /* isPending= */ true);
+    private void saveUnappliedWrites() throws IOException {
+        for (DurableReplica durable : replicas.listDurableReplicas()) {
+            ArcReplica replica = replicas.find(durable.getId().arcId());
+            if (replica == null || replica.findMachine() == null) {
+                saveSlices(durable.getId().arcId(), durable.listReadableSlices());
+            }
+        }
+    }
+
+    private void saveSlices(long arcId, List<Supplier<LogSlice>> slices) throws IOException {
+        if (arcId == Arc.CONTROLLER_ID) {
+            return;
+        }
+        MutationSaver saver = new MutationSaver(files, arcId, scheduler.getWallClockMillis(), /* isPending= */ true);
         List<Mutation> newestFirst = new ArrayList<>();
         long byteCount = 0;
-        for (int sliceIndex = replica.countDisconnectedSlices() - 1; sliceIndex >= 0; sliceIndex--) {
-            for (Entry entry :
-                    replica.readDisconnectedSlice(sliceIndex).entries().reversed()) {
+        for (int sliceIndex = slices.size() - 1; sliceIndex >= 0; sliceIndex--) {
+            for (Entry entry : slices.get(sliceIndex).get().entries().reversed()) {
                 UnappliedWrites.listWrites(entry).reversed().forEach(write -> newestFirst.addAll(write.reversed()));
                 byteCount += entry.getByteCount();
             }

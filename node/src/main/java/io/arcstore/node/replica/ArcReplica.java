@@ -22,6 +22,7 @@ import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.raft.RaftNode;
 import io.arcstore.raft.TargetConfiguration;
@@ -74,10 +75,7 @@ public final class ArcReplica {
     private Usage receivedUsage = Usage.ZERO;
     /** The state of that snapshot, from when it is stored until it is durable. */
     private @Nullable ArcStateMachine installingMachine;
-    /** The index of the snapshot for which the state was discarded. An older one could lack acknowledged entries. */
-    private long minSnapshotIndex;
 
-    private long minSnapshotTerm;
     /** The term in which this replica leads, or 0. */
     private long ledTerm;
 
@@ -248,16 +246,21 @@ public final class ArcReplica {
     }
 
     public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, int maxBytes, @Nullable Position after) {
-        return new PeerMessage.SnapshotRequest(
-                arcId, transferId, minSnapshotIndex, minSnapshotTerm, maxBytes, after, null);
+        LogPosition target = raft.getSnapshotTarget();
+        return new PeerMessage.SnapshotRequest(arcId, transferId, target.index(), target.term(), maxBytes, after, null);
     }
 
     /** Returns whether the snapshot of {@code state} should replace this replica's own state. */
     public boolean needsSnapshot(ArcState state) {
         if (machine == null) {
-            return !isClosed && state.appliedIndex() >= minSnapshotIndex;
+            // A snapshot from before the log would not connect to its acknowledged entries.
+            LogPosition base = raft.getLog().getPosition(raft.getLog().getBaseIndex());
+            return !isClosed && !base.isAfter(new LogPosition(state.appliedTerm(), state.appliedIndex()));
         }
         observeCommit(state.appliedIndex(), state.appliedTerm());
+        if (!durable.canDiscardState()) {
+            return false;
+        }
         // Entries that are committed but not applied may include a split, whose child arcs have acknowledged entries
         // here.
         if (getIntegrity() != Integrity.INTACT) {
@@ -275,8 +278,6 @@ public final class ArcReplica {
         replicas.getRetainedRanges().deleteReplaced(state.arc().extent());
         installingArc = state.arc();
         receivedUsage = Usage.ZERO;
-        minSnapshotIndex = state.appliedIndex();
-        minSnapshotTerm = state.appliedTerm();
     }
 
     public void addReceivedUsage(Usage usage) {
@@ -328,14 +329,9 @@ public final class ArcReplica {
         return candidate.equals(applier);
     }
 
-    /** Returns the index after which a restart needs the entries, or {@link ReplicaLifecycle#NO_STATE} if it needs none. */
+    /** Returns the applied index, or {@link ReplicaLifecycle#NO_STATE}. */
     long getRestartIndex() {
-        if (machine != null) {
-            return machine.getAppliedIndex();
-        }
-        return installingArc != null && raft.getLog().getTerm(minSnapshotIndex) == minSnapshotTerm
-                ? minSnapshotIndex
-                : ReplicaLifecycle.NO_STATE;
+        return machine == null ? ReplicaLifecycle.NO_STATE : machine.getAppliedIndex();
     }
 
     boolean isRebuilding() {

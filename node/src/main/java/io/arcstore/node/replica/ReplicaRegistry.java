@@ -270,6 +270,9 @@ public final class ReplicaRegistry {
     /** Deletes replicas that are no longer placed here. */
     public void runMaintenance() {
         deleteUnplacedReplicas();
+        if (isLogLossAccepted()) {
+            discardUnconnectedLogs();
+        }
         retainedRanges.deleteUnplaced(context.topology().get());
         lifecycle.runMaintenance(
                 context.getNanos(),
@@ -377,6 +380,16 @@ public final class ReplicaRegistry {
             if (isUnplaced(replica) && replica.isAppliedOrSuspended()) {
                 context.counters().increment(Counter.REPLICAS_DELETED);
                 deleteReplica(replica);
+            }
+        }
+    }
+
+    /** Drops the logs that no state of their arc connects to, since they prevent an election. The acceptance has saved them. */
+    private void discardUnconnectedLogs() {
+        for (ArcReplica replica : getAll()) {
+            if (replica.findOccupiedArc() == null && replica.getRaft().isBlockedByLogLoss()) {
+                deleteReplica(replica);
+                lifecycle.discardEntries(replica.getArcId());
             }
         }
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The documents collect in an import, which a crash discards. The old state stays, since the source may fail or be damaged.
  *   <li>The old state is deleted and a marker is stored. A replica without documents has done that at the first chunk.
- *   <li>A flush makes the marker durable. From here on a restart finds it, and deletes the documents of the arc.
+ *   <li>A flush makes the marker durable. From here on a restart finds it, and deletes the documents of the arc. The log stays.
  *   <li>The import is committed. Then one batch stores the new state and deletes the marker.
  *   <li>A second flush makes that durable, and only then does the replica accept entries.
  * </ol>
@@ -91,13 +91,7 @@ final class SnapshotInstaller {
 
     /** Takes over a snapshot whose documents are all in its import. */
     void addCompleted(Installation installation) {
-        if (installation.keepsOldState()) {
-            if (!canInstall(installation.replica(), installation.machine())) {
-                abortInstallation(installation);
-                return;
-            }
-            reserveExtent(installation.replica(), installation.machine());
-        }
+
         installingArcIds.add(installation.replica().getArcId());
         completed.add(installation);
         groupTask.request();
@@ -105,7 +99,18 @@ final class SnapshotInstaller {
 
     /** Installs the completed snapshots without waiting for more. */
     void installCompleted() {
-        List<Installation> group = List.copyOf(completed);
+        List<Installation> group = new ArrayList<>();
+        for (Installation installation : completed) {
+            if (!installation.keepsOldState()) {
+                group.add(installation);
+            } else if (canInstall(installation.replica(), installation.machine())) {
+                reserveExtent(installation.replica(), installation.machine());
+                group.add(installation);
+            } else {
+                installingArcIds.remove(installation.replica().getArcId());
+                abortInstallation(installation);
+            }
+        }
         completed.clear();
         if (!group.isEmpty()) {
             context.store().flush(() -> {

@@ -26,9 +26,6 @@ final class ModelNode {
     /** These include terms that are not synced, and hold for any process that uses the incarnation id. */
     private final Map<List<Long>, Promise> promisesByIncarnation = new HashMap<>();
 
-    /** The arcs whose state was discarded for a snapshot that is not installed yet. */
-    private final List<Long> discardedArcIds = new ArrayList<>();
-
     private final List<ModelDisk> earlierDisks = new ArrayList<>();
     private ModelProcess process;
     private long lastNumber;
@@ -88,11 +85,11 @@ final class ModelNode {
     /** Discards the state if there is one, and otherwise installs a later one. */
     boolean advanceSnapshot(long arcId) {
         DurableReplica replica = process.openReplicas.computeIfAbsent(arcId, this::openEmptyIfKnown);
-        if (replica == null || !isApplied(arcId)) {
+        if (replica == null || !isApplied(arcId) || !replica.canDiscardState()) {
             return false;
         }
         if (hasState(arcId)) {
-            discardedArcIds.add(arcId);
+
             deleteState(arcId);
             return true;
         }
@@ -102,7 +99,7 @@ final class ModelNode {
         flushStore();
         process.attachState(replica, position);
         replica.recordSnapshot();
-        discardedArcIds.removeAll(List.of(arcId));
+
         getPromise(arcId).logEnd = position;
         getPromise(replica).logEnd = position;
         return true;
@@ -180,10 +177,7 @@ final class ModelNode {
                         "has lost entries and does not report it");
             } else {
                 require(log.getCurrentTerm() >= promise.term, arcId, "has lost a synced term");
-                require(
-                        discardedArcIds.contains(arcId) || !promise.logEnd.isAfter(log.getEnd()),
-                        arcId,
-                        "has lost acknowledged entries");
+                require(!promise.logEnd.isAfter(log.getEnd()), arcId, "has lost acknowledged entries");
             }
         });
     }

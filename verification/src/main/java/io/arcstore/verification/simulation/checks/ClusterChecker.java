@@ -22,9 +22,11 @@ public final class ClusterChecker {
 
     private final SimulatedCluster cluster;
     private final ConsensusMonitor consensusMonitor = new ConsensusMonitor();
+    private final DurabilityMonitor durabilityMonitor;
 
     private ClusterChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
+        this.durabilityMonitor = new DurabilityMonitor(cluster);
     }
 
     /** Starts the continuous checks of consensus, epochs, drain and resume. */
@@ -32,7 +34,7 @@ public final class ClusterChecker {
         ClusterChecker checker = new ClusterChecker(cluster);
         cluster.getNetwork().addObserver(checker.consensusMonitor::observeMessage);
         cluster.getNetwork().addObserver(new TopologyMonitor(cluster)::observeMessage);
-        DurabilityMonitor durabilityMonitor = new DurabilityMonitor(cluster);
+        DurabilityMonitor durabilityMonitor = checker.durabilityMonitor;
         cluster.getNetwork().addObserver(durabilityMonitor::observeMessage);
         DeletionMonitor deletionMonitor = new DeletionMonitor(cluster);
         cluster.getNetwork().addObserver(deletionMonitor::observeMessage);
@@ -45,6 +47,12 @@ public final class ClusterChecker {
         cluster.getNetwork().addCallObserver(writeMonitor::observeCall);
         writeMonitor.pollFences();
         return checker;
+    }
+
+    /** Lets the cluster lose the entries that are committed so far, because an operator is about to accept that. */
+    public void allowLostCommits() {
+        consensusMonitor.forgetCommittedEntries();
+        durabilityMonitor.forgetPromises();
     }
 
     /** Waits until the cluster is healthy and its replicas are identical. No fault or load may be active. */

@@ -21,6 +21,10 @@ final class ConsensusMonitor {
         return messageCount;
     }
 
+    void forgetCommittedEntries() {
+        committedTerms.clear();
+    }
+
     void observeMessage(Envelope envelope) {
         messageCount += envelope.message() instanceof PeerMessage.Consensus ? 1 : 0;
         if (!(envelope.message() instanceof PeerMessage.Consensus(long arcId, RaftMessage.Append append))) {

@@ -4,9 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.Node;
-import io.arcstore.node.lifecycle.DurableReplica;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.wal.WalRecord.SplitOrigin;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.raft.Membership;
@@ -15,10 +13,8 @@ import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,24 +31,8 @@ final class DurabilityMonitor {
         long index;
         long term;
 
-        /** The highest index of a snapshot that was sent to the node. */
-        long snapshotIndex;
-
-        /**
-         * The state machines that the entries depend on, and for which the node was sent a complete snapshot: that of the arc, or
-         * that of an ancestor which has yet to apply the split again.
-         */
-        final Set<ArcStateMachine> replaceableMachines = new HashSet<>();
-
         /** A topology before this epoch does not release the node from the promise. */
         long epoch;
-
-        /** Returns whether a snapshot may have cost the entries. The replica must then report the loss in elections. */
-        boolean allowsReportedLoss() {
-            return index < snapshotIndex
-                    || replaceableMachines.stream()
-                            .anyMatch(machine -> machine.getDamage().isRebuilding());
-        }
     }
 
     private static final class NodePromises {
@@ -68,44 +48,15 @@ final class DurabilityMonitor {
         this.cluster = cluster;
     }
 
+    void forgetPromises() {
+        nodes.clear();
+    }
+
     void observeMessage(Envelope envelope) {
         if (envelope.message() instanceof PeerMessage.Consensus(long arcId, RaftMessage message)) {
             ArcReplica replica = cluster.getInspector().findReplica(envelope.senderId(), arcId);
             if (replica != null) {
                 observeConsensus(envelope.senderId(), replica, message);
-            }
-        } else if (envelope.message() instanceof PeerMessage.SnapshotRequest request) {
-            // The snapshot replaces the entries, and a crash may come between their deletion and its installation.
-            getPromise(envelope.senderId(), request.arcId()).index = 0;
-        } else if (envelope.message() instanceof PeerMessage.SnapshotChunk chunk) {
-            Promise promise = getPromise(envelope.receiverId(), chunk.arcId());
-            promise.snapshotIndex = Math.max(promise.snapshotIndex, chunk.snapshotIndex());
-            ArcReplica replica = cluster.getInspector().findReplica(envelope.receiverId(), chunk.arcId());
-            ArcStateMachine machine = replica == null ? null : replica.findMachine();
-            if (machine != null && !chunk.content().hasMore()) {
-                observeLastChunk(envelope.receiverId(), machine, chunk);
-            }
-        }
-    }
-
-    private void observeLastChunk(String nodeId, ArcStateMachine machine, PeerMessage.SnapshotChunk chunk) {
-        getPromise(nodeId, chunk.arcId()).replaceableMachines.add(machine);
-        Set<Long> skippedArcIds = new HashSet<>();
-        // A child has a higher arc id than its parent.
-        List<DurableReplica> replicas =
-                cluster.getNode(nodeId).getProcess().getEndpoint().getReplicas().listDurableReplicas().stream()
-                        .sorted(Comparator.comparingLong(
-                                replica -> replica.getId().arcId()))
-                        .toList();
-        for (DurableReplica replica : replicas) {
-            SplitOrigin origin = replica.findOrigin();
-            if (origin != null
-                    && (skippedArcIds.contains(origin.parentArcId())
-                            || (origin.parentArcId() == chunk.arcId()
-                                    && origin.position().index() > machine.getAppliedIndex()
-                                    && origin.position().index() <= chunk.snapshotIndex()))) {
-                skippedArcIds.add(replica.getId().arcId());
-                getPromise(nodeId, replica.getId().arcId()).replaceableMachines.add(machine);
             }
         }
     }
@@ -113,8 +64,7 @@ final class DurabilityMonitor {
     private void observeConsensus(String nodeId, ArcReplica replica, RaftMessage message) {
         Promise promise = getPromise(nodeId, replica.getArcId());
         RaftLog log = replica.getRaft().getLog();
-        long reportedIndex = promise.allowsReportedLoss() ? log.getLostEnd().index() : 0;
-        if (Math.max(log.getLastIndex(), reportedIndex) < promise.index) {
+        if (log.getLastIndex() < promise.index) {
             throw new AssertionError(nodeId + " has lost the acknowledged entry " + promise.index + " of arc "
                     + replica.getArcId() + "; its log ends at " + log.getLastIndex());
         }
@@ -139,11 +89,6 @@ final class DurabilityMonitor {
                 && Math.min(accepted.matchIndex(), accepted.commitIndex()) == log.getLastIndex()) {
             promise.index = accepted.matchIndex();
             promise.epoch = membership.epoch();
-            ArcStateMachine machine = replica.findMachine();
-            // A replica also acknowledges entries between the deletion of its state and the installation.
-            if (machine != null) {
-                promise.replaceableMachines.retainAll(Set.of(machine));
-            }
         }
         Node process = cluster.getNode(nodeId).getProcess().getEndpoint();
         if (isReleased(nodeId, process.getTopology(), replica.getArcId(), promise)) {

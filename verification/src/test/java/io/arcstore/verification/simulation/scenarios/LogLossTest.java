@@ -141,8 +141,9 @@ class LogLossTest extends Scenario {
     }
 
     /** The lost records include the creation of the child, and the store has the second child before the log does. */
-    @Test
-    void childThatIsCreatedAgainKeepsTheUnboundedLossOfItsParent() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void childThatIsCreatedAgainKeepsTheUnboundedLossOfItsParent(boolean isDamageDeleted) {
         client.put(BILLING, OLD_VALUE).awaitValue();
         checker.awaitIdle();
         SimulatedNode node = cluster.getNode("n2");
@@ -166,6 +167,10 @@ class LogLossTest extends Scenario {
             node.restoreDisk(image.withLostLogRecords(startIndex, image.getLogRecordCount()));
         });
         cluster.runFor(200 * MILLISECOND);
+        if (isDamageDeleted) {
+            cluster.waitUntil("n2 has begun a checkpoint", () -> getCounter("n2", "checkpoints") > 0);
+            cluster.runFor(5 * SECOND);
+        }
         assertThat(inspector.findReplica("n2", childId)).isNull();
 
         getDisk("n2").setLogHung(true);

@@ -138,7 +138,10 @@ enum PlantedBug implements Runnable {
                 List.of(replaceCalls("node.crossarc.PartitionReader", "commitPauseNanos", 1L));
             case DELETE_BY_STALE_TOPOLOGY -> List.of(replaceCalls("node.lifecycle.DurableReplica", "epoch", 0L));
             case DESTROY_BEFORE_FLUSH -> List.of(runCallbackAtOnce("node.lifecycle.ReplicaLifecycle", "flushStore"));
-            case FORGET_TERM_OF_EMPTY_REPLICA -> List.of(replaceCalls("raft.RaftLog", "observeTerm", 0));
+            case FORGET_TERM_OF_EMPTY_REPLICA ->
+                List.of(
+                        replaceCalls("raft.RaftLog", "observeTerm", 0),
+                        replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
             case TRUST_OLD_DISK -> List.of(replaceCalls("node.wal.SharedLog", "sequence", 0L));
             case TRUST_UNSYNCED_TERM ->
                 List.of(redirectCalls("node.lifecycle.DurableReplica", "appendRequired", "append"));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.Interval;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
+import io.arcstore.raft.LogPosition;
 import io.arcstore.verification.history.Mutation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -62,6 +63,44 @@ class ReplayedSplitTest extends Scenario {
         cluster.runFor(SECOND);
 
         assertThat(listSavedValues("n3")).containsExactly(NEW_VALUE);
+    }
+
+    @Test
+    void parentThatMustSkipItsSplitsKeepsTheLogsOfTheChildArcs() {
+        LogPosition acknowledgedEnd = getChildLogEnd();
+        restartWithDamage(getBill(1));
+        awaitRebuild();
+        assertThat(getChildLogEnd()).isEqualTo(acknowledgedEnd);
+
+        cluster.waitUntil("n3 has begun a checkpoint", () -> getCounter("n3", "checkpoints") > 0);
+        cluster.runFor(5 * SECOND);
+        restartNodes(List.of("n3"));
+        cluster.runFor(SECOND);
+
+        assertThat(getChildLogEnd()).isEqualTo(acknowledgedEnd);
+    }
+
+    @Test
+    void suspendedParentThatMovesAwayKeepsTheLogsOfTheChildArcs() {
+        LogPosition acknowledgedEnd = getChildLogEnd();
+        holdMessagesTo("n3", PeerMessage.SnapshotChunk.class);
+        restartWithDamage(getBill(1));
+
+        moveArc(ARC_ID, List.of("n1", "n2", "n4"));
+        cluster.waitUntil("n3 has deleted the parent", () -> inspector.findReplica("n3", ARC_ID) == null);
+        cluster.runFor(SECOND);
+
+        assertThat(getChildLogEnd()).isEqualTo(acknowledgedEnd);
+    }
+
+    private LogPosition getChildLogEnd() {
+        long childId = inspector.getArc(ORDERS + "/0").id();
+        return cluster.getNode("n3").getProcess().getEndpoint().getReplicas().listDurableReplicas().stream()
+                .filter(replica -> replica.getId().arcId() == childId)
+                .findFirst()
+                .orElseThrow()
+                .getLog()
+                .getEnd();
     }
 
     private void restartWithDamage(String coordinate) {
