@@ -78,7 +78,8 @@ final class FileVerifier implements AutoCloseable {
     }
 
     private int verifyAtRate(long bytesPerSecond) throws IOException, RocksDBException, InterruptedException {
-        int damagedCount = database.updateCopies() ? 1 : 0;
+        database.updateCopies();
+        int damagedCount = 0;
         Set<Path> damagedTables = new HashSet<>();
         ReadPacer pacer = new ReadPacer(bytesPerSecond, dispatcher);
         for (TableFile table : database.listLiveFiles().tables()) {
@@ -94,7 +95,8 @@ final class FileVerifier implements AutoCloseable {
             }
         }
         damagedTables.addAll(database.getRestorer().takeRestoredTables());
-        return damagedCount + damagedTables.size() + (database.updateCopies() ? 1 : 0);
+        database.updateCopies();
+        return damagedCount + damagedTables.size() + (copies.takeManifestRestoration() ? 1 : 0);
     }
 
     /** Returns whether the sidecar of the intact {@code table} was damaged. A missing one is written too. */

@@ -315,10 +315,12 @@ public final class RocksDatabase implements AutoCloseable {
         }
     }
 
-    /** Returns whether the manifest was damaged. Any thread that does not hold the access lock may call it. */
-    boolean updateCopies() {
+    /** Any thread that does not hold the access lock may call it. */
+    void updateCopies() {
         synchronized (copyUpdateMonitor) {
-            return handles != null && copies.updateCopies(listLiveFiles());
+            if (handles != null) {
+                copies.updateCopies(listLiveFiles());
+            }
         }
     }
 
@@ -400,7 +402,7 @@ public final class RocksDatabase implements AutoCloseable {
             } finally {
                 lock.writeLock().unlock();
             }
-            var _ = updateCopies();
+            updateCopies();
         }
     }
 
@@ -415,7 +417,7 @@ public final class RocksDatabase implements AutoCloseable {
     public void close() {
         if (handles != null) {
             rocks().cancelAllBackgroundWork(true);
-            var _ = updateCopies();
+            updateCopies();
             closeHandles();
         }
         dictionaries.close();
@@ -438,7 +440,14 @@ public final class RocksDatabase implements AutoCloseable {
             DurableFiles.deleteDirectory(directory.resolve(ShadowDatabase.DIRECTORY_NAME));
             // RocksDB writes a missing file again from the manifest, but does not open with an unreadable one.
             Files.deleteIfExists(directory.resolve("IDENTITY"));
-            openHandles();
+            try {
+                openHandles();
+            } catch (CorruptDataException exception) {
+                if (!RocksManifest.dropUncopiedRecords(directory, copies)) {
+                    throw exception;
+                }
+                openHandles();
+            }
             for (TableFile table : listLiveFiles().tables()) {
                 if (unopenableTables.contains(table.path())
                         || (Files.notExists(table.path()) && !restorer.restoreLiveTable(table))) {
@@ -455,6 +464,7 @@ public final class RocksDatabase implements AutoCloseable {
         try {
             RocksDB rocks = RocksDB.open(databaseOptions, directory.toString(), families, opened);
             handles = new Handles(rocks, opened.get(0), opened.get(1));
+            copies.updateManifestCopy();
         } catch (RocksDBException exception) {
             throw RocksErrors.toStartError(exception);
         }
@@ -464,7 +474,9 @@ public final class RocksDatabase implements AutoCloseable {
         RocksDB rocks = rocks();
         handles = null;
         rootIterators.clear();
+        copies.updateManifestCopy();
         rocks.close();
+        copies.close();
     }
 
     /** While automatic compactions are disabled, their backlog stalls no write. */

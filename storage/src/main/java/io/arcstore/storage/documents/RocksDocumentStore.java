@@ -152,7 +152,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         writer.submitTask(() -> flusher.submitTask(() -> {
             disk.runWithSpace(() -> database.flushMemtables(true));
             // The log must keep these batches until their record in the manifest has a copy.
-            var _ = database.updateCopies();
+            database.updateCopies();
             dispatcher.dispatchCallback(onDurable);
         }));
     }
@@ -268,7 +268,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                 copier.submitTask(() -> {
                     isCopyUpdateQueued.set(false);
                     database.closeIdleIterators();
-                    var _ = database.updateCopies();
+                    database.updateCopies();
                     verifier.writeMissingSidecars();
                 });
             }

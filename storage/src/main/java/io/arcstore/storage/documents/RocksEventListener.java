@@ -147,6 +147,8 @@ final class RocksEventListener extends AbstractEventListener {
         outputBytesByJobId.remove(job.jobId());
         RocksDBException result = new RocksDBException(job.status());
         if (RocksErrors.hasStatus(result, Status.Code.Ok)) {
+            // The input tables are deleted after this call, and the copy must not name them any more.
+            copies.updateManifestCopy();
             reportFilesChanged();
         } else if (RocksErrors.isDamage(result)) {
             // RocksDB repeats the compaction.

@@ -2,12 +2,14 @@ package io.arcstore.storage.integrity;
 
 import io.arcstore.storage.common.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,16 +18,21 @@ import org.slf4j.LoggerFactory;
  * Second copies of the bytes whose damage would cost more than one block of documents: the manifest, the metadata tables,
  * and the tail of each document table. Each table also has a {@link ParitySidecar}. See journal/table-salvage.md.
  */
-public final class FileCopies {
+public final class FileCopies implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileCopies.class);
 
+    private final Path databaseDirectory;
     private final Path copyDirectory;
     private final Set<Path> tablesBeingEncoded = ConcurrentHashMap.newKeySet();
 
-    /** Guarded by this. */
+    // Guarded by this.
+    private @Nullable OpenManifest openManifest;
     private long copiedManifestBytes;
+    private long checksummedManifestBytes;
+    private boolean wasManifestRestored;
 
     public FileCopies(Path databaseDirectory) {
+        this.databaseDirectory = databaseDirectory;
         copyDirectory = databaseDirectory.resolve("copies");
     }
 
@@ -38,10 +45,7 @@ public final class FileCopies {
         return new ParitySidecar(table, copyDirectory.resolve(table.getFileName() + ".copy.parity"));
     }
 
-    /**
-     * Repairs {@code manifest} from its copy, and returns whether it was damaged. A missing one stays missing, because RocksDB
-     * may still append to the unlinked file.
-     */
+    /** Repairs an existing {@code manifest} from its copy, and returns whether it was damaged. */
     public synchronized boolean restoreManifest(Path manifest) throws IOException {
         return Files.exists(manifest) && getCopy(manifest).differsFromOriginal() && restoreFile(manifest);
     }
@@ -88,20 +92,44 @@ public final class FileCopies {
         return !copy.isCopyIntact() && Files.deleteIfExists(copy.copy());
     }
 
-    /**
-     * Copies the manifest and the new tables, deletes the copies and sidecars of deleted files, and returns whether the
-     * manifest was damaged. After a failure, the next update catches up.
-     */
-    public synchronized boolean updateCopies(LiveFiles files) {
-        boolean wasManifestDamaged = false;
+    /** Returns whether an update has restored the manifest since the last call. */
+    public synchronized boolean takeManifestRestoration() {
+        boolean wasRestored = wasManifestRestored;
+        wasManifestRestored = false;
+        return wasRestored;
+    }
+
+    /** Brings the copy of the current manifest up to date, without a call to RocksDB. Any thread may call it. */
+    public synchronized void updateManifestCopy() {
         try {
-            wasManifestDamaged = restoreManifest(files.manifest());
-            DurableFiles.createDirectories(copyDirectory);
+            Path manifest = RocksManifest.findCurrentManifest(databaseDirectory);
+            if (manifest != null && Files.exists(manifest)) {
+                copyManifest(manifest);
+            } else if (openManifest != null) {
+                copyManifest(openManifest.getPath());
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot update the copy of the manifest in {}: {}", copyDirectory, exception.toString());
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        try (OpenManifest _ = openManifest) {
+            openManifest = null;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Copies the manifest and the new tables, and deletes the copies and sidecars of deleted files. After a failure, the next update catches up. */
+    public synchronized void updateCopies(LiveFiles files) {
+        try {
             deleteObsoleteCopies(files);
-            if (files.manifestBytes() != copiedManifestBytes
-                    || !getCopy(files.manifest()).isCopyIntact()) {
-                copyManifest(files.manifest());
-                copiedManifestBytes = files.manifestBytes();
+            copyManifest(files.manifest());
+            if (files.manifestBytes() != checksummedManifestBytes) {
+                ManifestChecksum.recordManifest(files.manifest(), files.manifestBytes());
+                checksummedManifestBytes = files.manifestBytes();
             }
             for (TableFile table : files.tables()) {
                 if (!getCopy(table.path()).exists()) {
@@ -111,7 +139,6 @@ public final class FileCopies {
         } catch (IOException exception) {
             LOGGER.warn("Cannot update the file copies in {}: {}", copyDirectory, exception.toString());
         }
-        return wasManifestDamaged;
     }
 
     /** After a failure, {@link #updateCopies} tries again. Only one thread copies each table. */
@@ -132,18 +159,38 @@ public final class FileCopies {
         files.tables()
                 .forEach(table -> obsoleteCopies.remove(getCopy(table.path()).copy()));
         for (Path copy : obsoleteCopies) {
-            // The table of a running flush or compaction is not live yet. A sidecar stays as long as its table.
+            // The table of a running flush or compaction is not live yet, and a manifest can be newer than the list.
             String name = String.valueOf(copy.getFileName()).replaceFirst("\\.copy.*", "");
-            if (!name.endsWith(TableFile.SUFFIX) || Files.notExists(copyDirectory.resolveSibling(name))) {
+            if (Files.notExists(copyDirectory.resolveSibling(name))) {
                 Files.deleteIfExists(copy);
             }
         }
     }
 
     private void copyManifest(Path manifest) throws IOException {
+        if (RocksManifest.isSuperseded(manifest)) {
+            return;
+        }
+        if (openManifest == null || !openManifest.getPath().equals(manifest)) {
+            close();
+            openManifest = new OpenManifest(manifest);
+            copiedManifestBytes = 0;
+            checksummedManifestBytes = 0;
+        }
+        if (openManifest.restorePath()) {
+            LOGGER.warn("Damaged file: {} was deleted, and is restored from the open file.", manifest);
+            wasManifestRestored = true;
+        }
+        wasManifestRestored |= restoreManifest(manifest);
         FileCopy copy = getCopy(manifest);
+        long manifestBytes = Files.size(manifest);
+        if (manifestBytes == copiedManifestBytes && copy.isCopyIntact()) {
+            return;
+        }
         try {
+            DurableFiles.createDirectories(copyDirectory);
             copy.writeCopy(0);
+            copiedManifestBytes = manifestBytes;
         } catch (IOException exception) {
             // In the place of a lost manifest, an outdated one would make RocksDB delete the newer tables.
             Files.deleteIfExists(copy.copy());

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A second copy of the end of an immutable or append-only file, or of all of it. It consists of records of a fixed size,
@@ -51,6 +52,16 @@ public record FileCopy(Path original, Path copy) {
     boolean isCopyIntact() throws IOException {
         long pageCount = countIntactPages((_, _) -> true);
         return pageCount > 0 && pageCount * RECORD_BYTES == Files.size(copy);
+    }
+
+    /** Returns the offset in the original at which the intact pages end. */
+    long findEndOffset() throws IOException {
+        AtomicLong endOffset = new AtomicLong();
+        var _ = countIntactPages((offset, page) -> {
+            endOffset.set(offset + page.remaining());
+            return true;
+        });
+        return endOffset.get();
     }
 
     /** Returns whether the copy has an intact page that the original lacks or contradicts. */

@@ -4,17 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arcstore.storage.common.CorruptDataException;
 import io.arcstore.storage.common.DurableFiles;
+import io.arcstore.storage.common.Pages;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,10 +48,8 @@ public final class RocksManifest {
      * precede each start, because RocksDB takes some damage for a torn tail, and then deletes the newer tables.
      */
     public static boolean repairManifest(Path directory, FileCopies copies) throws IOException {
-        Path pointer = directory.resolve(POINTER_FILE);
-        String content = readPointer(pointer);
-        if (content.matches(PREFIX + "[0-9]+\n")) {
-            Path manifest = directory.resolve(content.strip());
+        Path manifest = findCurrentManifest(directory);
+        if (manifest != null) {
             if (copies.getCopy(manifest).differsFromOriginal()) {
                 if (Files.notExists(manifest)) {
                     Files.createFile(manifest);
@@ -54,6 +57,7 @@ public final class RocksManifest {
                 var _ = copies.restoreFile(manifest);
             }
             if (Files.exists(manifest)) {
+                ManifestChecksum.verifyManifest(manifest);
                 return true;
             }
         }
@@ -63,17 +67,49 @@ public final class RocksManifest {
             return false;
         }
         var _ = copies.restoreManifest(manifests.getFirst());
+        ManifestChecksum.verifyManifest(manifests.getFirst());
         writePointer(manifests.getFirst());
-        LOGGER.warn("Damaged file: {} was rewritten. Check the disk.", pointer);
+        LOGGER.warn("Damaged file: {} was rewritten. Check the disk.", directory.resolve(POINTER_FILE));
         return true;
     }
 
-    private static String readPointer(Path pointer) throws IOException {
-        try {
-            return DurableFiles.readText(pointer);
-        } catch (CorruptDataException | NoSuchFileException _) {
-            return "";
+    /**
+     * Drops the records of the manifest in {@code directory} that its intact copy lacks, and returns whether it had any. Nothing depends
+     * on them: the log keeps a flush, and a compaction keeps its input, until the copy has their record.
+     */
+    public static boolean dropUncopiedRecords(Path directory, FileCopies copies) throws IOException {
+        Path manifest = findCurrentManifest(directory);
+        if (manifest == null || !copies.getCopy(manifest).isCopyIntact()) {
+            return false;
         }
+        long copiedBytes = copies.getCopy(manifest).findEndOffset();
+        // A copy that ends with a whole page may have been truncated.
+        if (copiedBytes >= Files.size(manifest) || copiedBytes % Pages.PAGE_BYTES == 0) {
+            return false;
+        }
+        try (FileChannel channel = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
+            channel.truncate(copiedBytes).force(true);
+        }
+        ManifestChecksum.verifyManifest(manifest);
+        LOGGER.warn(
+                "Damaged file: {} was truncated to the {} bytes of its copy. Check the disk.", manifest, copiedBytes);
+        return true;
+    }
+
+    /** Returns the manifest that the pointer in {@code directory} names, or null if that is missing or damaged. */
+    static @Nullable Path findCurrentManifest(Path directory) throws IOException {
+        try {
+            String content = DurableFiles.readText(directory.resolve(POINTER_FILE));
+            return content.matches(PREFIX + "[0-9]+\n") ? directory.resolve(content.strip()) : null;
+        } catch (CorruptDataException | NoSuchFileException _) {
+            return null;
+        }
+    }
+
+    /** Returns whether RocksDB has replaced {@code manifest} by another one. */
+    static boolean isSuperseded(Path manifest) throws IOException {
+        Path current = findCurrentManifest(Objects.requireNonNull(manifest.getParent()));
+        return current != null && !current.equals(manifest) && Files.exists(current);
     }
 
     public static void writePointer(Path manifest) throws IOException {

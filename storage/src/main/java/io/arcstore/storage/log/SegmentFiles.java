@@ -95,6 +95,7 @@ public final class SegmentFiles {
                 Files.delete(getFile(sequence));
             }
         }
+        SegmentTail.finishRewrite(getFile(lastSequence), disk);
     }
 
     /** Returns whether {@code directory} has a manifest, or segments from which to rebuild it. */
@@ -163,9 +164,21 @@ public final class SegmentFiles {
         if (reader.isKnownDurable(endOffset)) {
             DurableFiles.syncPath(reader.file);
         } else {
-            disk.runWithSpace(() -> DurableFiles.replaceFile(reader.file, reader::copyTo));
+            rewriteSegment(reader, endOffset);
         }
         return endOffset;
+    }
+
+    /** The ballast is smaller than a segment. A copy is preferred, because no earlier release completes a {@link SegmentTail}. */
+    private void rewriteSegment(SegmentReader reader, long endOffset) throws IOException {
+        try {
+            DurableFiles.replaceFile(reader.file, output -> reader.copyRange(0, reader.fileBytes, output));
+        } catch (IOException exception) {
+            if (!DataDisk.isOutOfSpace(exception)) {
+                throw exception;
+            }
+            SegmentTail.rewriteTail(reader, endOffset, disk);
+        }
     }
 
     /** Returns the record that {@link #replaySegments} passed on with {@code address}. No segment has been released since. */
@@ -193,6 +206,8 @@ public final class SegmentFiles {
     /** Adds a segment after the last one, whose groups end at {@code previousEndOffset}. */
     SegmentWriter createSegment(long previousEndOffset) throws IOException {
         Path file = getFile(lastSequence + 1);
+        // A segment that the replay reported as missing is released like any other.
+        recycledFiles.removeIf(Files::notExists);
         if (!recycledFiles.isEmpty()) {
             Path recycledFile = recycledFiles.remove();
             disk.runWithSpace(() -> Files.move(recycledFile, file, StandardCopyOption.ATOMIC_MOVE));

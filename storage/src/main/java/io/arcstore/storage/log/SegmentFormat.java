@@ -34,7 +34,9 @@ final class SegmentFormat {
         /** The XOR of the data blocks of a stripe. */
         PARITY(2),
         /** Follows the last durable group, and holds the XOR of the data blocks before it in its stripe. */
-        COMMIT(3);
+        COMMIT(3),
+        /** A commit block, with the checksum for its own index, in the place of the parity block of an incomplete stripe. */
+        PARTIAL_PARITY(4);
 
         private final int tag;
 
@@ -59,8 +61,12 @@ final class SegmentFormat {
         return blockIndex - (blockIndex - HEADER_BLOCKS) % STRIPE_BLOCKS;
     }
 
+    static int getParityIndex(int blockIndex) {
+        return getStripeStart(blockIndex) + STRIPE_BLOCKS - 1;
+    }
+
     static boolean isParityIndex(int blockIndex) {
-        return blockIndex - getStripeStart(blockIndex) == STRIPE_BLOCKS - 1;
+        return blockIndex == getParityIndex(blockIndex);
     }
 
     static int getNextDataIndex(int blockIndex) {

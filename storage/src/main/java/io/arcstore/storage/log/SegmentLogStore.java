@@ -89,7 +89,8 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         this.dispatcher = dispatcher;
         deleter = new WorkerPool("arcstore-log-deleter", 1, dispatcher);
         this.disk = disk;
-        files = new SegmentFiles(directory, disk, channelOpener, file -> deleter.submitTask(() -> Files.delete(file)));
+        files = new SegmentFiles(
+                directory, disk, channelOpener, file -> deleter.submitTask(() -> Files.deleteIfExists(file)));
         writer = new WorkerPool("arcstore-log", 1, dispatcher);
     }
 

@@ -64,9 +64,16 @@ abstract sealed class SegmentReader implements AutoCloseable permits SegmentRead
     /** Returns whether bad sectors at {@code endOffset} may hide both a group and its commit block. */
     abstract boolean isEndUnreadable(long endOffset) throws IOException;
 
-    /** Writes the bytes of the file, as this process reads them, to {@code output}. */
-    final void copyTo(OutputStream output) throws IOException {
-        for (int index = 0; getOffset(index) < fileBytes; index++) {
+    /** Returns a multiple of the block size at or before the last group that {@link #replayGroups} has passed on. */
+    long getLastGroupOffset() {
+        return 0;
+    }
+
+    /** Writes the blocks between two offsets, as this process reads them, to {@code output}. */
+    final void copyRange(long startOffset, long endOffset, OutputStream output) throws IOException {
+        for (int index = (int) (startOffset / BLOCK_BYTES);
+                getOffset(index) < Math.min(endOffset, fileBytes);
+                index++) {
             output.write(readBlock(index).array(), 0, (int) Math.min(BLOCK_BYTES, fileBytes - getOffset(index)));
         }
     }

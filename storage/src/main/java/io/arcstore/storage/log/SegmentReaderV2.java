@@ -30,6 +30,8 @@ final class SegmentReaderV2 extends SegmentReader {
     /** The largest durable size of the file that a block has recorded. A shorter file was truncated. */
     private long minFileBytes = getOffset(2 * SegmentFormat.HEADER_BLOCKS);
 
+    private int lastGroupStart = SegmentFormat.HEADER_BLOCKS;
+
     // The data block that was read last. Its position is that of the next payload byte.
     private int currentIndex = NOT_FOUND;
     private ByteBuffer currentBlock = ByteBuffer.allocate(0);
@@ -44,6 +46,7 @@ final class SegmentReaderV2 extends SegmentReader {
         int groupStart = SegmentFormat.HEADER_BLOCKS;
         while (true) {
             if (isGroupWhole(groupStart)) {
+                lastGroupStart = groupStart;
                 groupStart = replayGroup(groupStart, listener);
                 continue;
             }
@@ -68,6 +71,11 @@ final class SegmentReaderV2 extends SegmentReader {
     byte[] readRecord(long offset) throws IOException {
         seekPayload((int) (offset / BLOCK_BYTES), (int) (offset % BLOCK_BYTES));
         return readNextRecord();
+    }
+
+    @Override
+    long getLastGroupOffset() {
+        return getOffset(lastGroupStart);
     }
 
     @Override
@@ -176,15 +184,17 @@ final class SegmentReaderV2 extends SegmentReader {
         return true;
     }
 
-    /** Returns null unless the other blocks of the stripe are valid up to a later block with their parity. */
+    /** Returns null unless a later block has the parity of {@code blockIndex}, and the other blocks that it covers are valid. */
     private @Nullable ByteBuffer reconstructBlock(int blockIndex) throws IOException {
         ByteBuffer reconstructed = ByteBuffer.allocate(BLOCK_BYTES);
-        int stripeStart = SegmentFormat.getStripeStart(blockIndex);
-        for (int index = stripeStart; index < stripeStart + SegmentFormat.STRIPE_BLOCKS; index++) {
+        int parityIndex = SegmentFormat.getParityIndex(blockIndex);
+        ByteBuffer lastBlock = readBlock(parityIndex);
+        for (int index = SegmentFormat.getStripeStart(blockIndex); index <= parityIndex; index++) {
             if (index == blockIndex) {
                 continue;
             }
-            ByteBuffer block = readBlock(index);
+            boolean isCovered = index > blockIndex && format.decodeKind(lastBlock, index) == BlockKind.PARTIAL_PARITY;
+            ByteBuffer block = isCovered ? lastBlock : readBlock(index);
             BlockKind kind = format.decodeKind(block, index);
             if (kind == BlockKind.INVALID || (kind != BlockKind.DATA && index < blockIndex)) {
                 break;

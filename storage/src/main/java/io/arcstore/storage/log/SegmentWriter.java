@@ -20,7 +20,8 @@ import java.util.List;
  * the last group, so that most syncs change no file system metadata.
  *
  * <p>After each sync it writes a commit block, which the next group overwrites. That block survives the process without
- * a sync of its own, and proves that damage to the last group is no torn write.
+ * a sync of its own, and proves that damage to the last group is no torn write. A copy of it at the end of the stripe keeps
+ * the parity of the durable groups during the next sync.
  */
 final class SegmentWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 256 << 10;
@@ -81,9 +82,10 @@ final class SegmentWriter implements AutoCloseable {
             finishDataBlock();
         }
         syncBuffer();
-        format.sealBlock(parityBlock, nextBlockIndex, BlockKind.COMMIT);
-        bufferBlock(parityBlock.array());
-        writeBuffer();
+        writeParity(BlockKind.COMMIT, nextBlockIndex);
+        if (nextBlockIndex != SegmentFormat.getStripeStart(nextBlockIndex)) {
+            writeParity(BlockKind.PARTIAL_PARITY, SegmentFormat.getParityIndex(nextBlockIndex));
+        }
         bufferOffset = getEndOffset();
         isCommitBlockSynced = false;
     }
@@ -99,6 +101,13 @@ final class SegmentWriter implements AutoCloseable {
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    private void writeParity(BlockKind kind, int blockIndex) throws IOException {
+        format.sealBlock(parityBlock, nextBlockIndex, kind);
+        bufferOffset = SegmentFormat.getOffset(blockIndex);
+        bufferBlock(parityBlock.array());
+        writeBuffer();
     }
 
     private void putPayload(byte[] bytes) throws IOException {
@@ -133,8 +142,11 @@ final class SegmentWriter implements AutoCloseable {
 
     private void syncBuffer() throws IOException {
         writeBuffer();
-        if (bufferOffset + BLOCK_BYTES > fileBytes) {
-            for (long count = Math.min(bufferOffset, MAX_PREALLOCATION_BYTES); count > 0; count -= BLOCK_BYTES) {
+        // The file covers a stripe before that gets a partial parity, which the zeros would overwrite.
+        long stripeEndOffset = SegmentFormat.getOffset(SegmentFormat.getParityIndex(nextBlockIndex) + 1);
+        if (stripeEndOffset > fileBytes) {
+            long zeroBytes = Math.clamp(bufferOffset, stripeEndOffset - bufferOffset, MAX_PREALLOCATION_BYTES);
+            for (long count = zeroBytes; count > 0; count -= BLOCK_BYTES) {
                 bufferBlock(ZERO_BLOCK);
             }
             writeBuffer();

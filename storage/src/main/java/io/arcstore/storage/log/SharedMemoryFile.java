@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link RestartMemory} in a mapped file on tmpfs. The file is named after the cluster and the node, not the data directory,
- * so a process of that node on any other directory replaces it. A running process holds its lock. Without a file, a restart
+ * so a process of that node on any other directory replaces it. A running process holds its lock, which refuses a second one. Without a file, a restart
  * distrusts the disk, as it does after a reboot.
  */
 public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
@@ -65,7 +66,7 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
             // A file that stayed would vouch for a copy of the disk from before this process, so this failure is fatal.
             watermark = Files.exists(file) && isDirectoryOwned() ? removeFile(file) : null;
         } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+            throw new UncheckedIOException(exception.getMessage(), exception);
         }
         try {
             createFile(file);
@@ -99,12 +100,14 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
         }
     }
 
-    private static @Nullable Watermark removeFile(Path file) throws IOException {
+    private @Nullable Watermark removeFile(Path file) throws IOException {
         try (FileChannel previous = FileChannel.open(file, READ, WRITE)) {
+            if (!tryLock(previous)) {
+                throw new IOException(
+                        "node " + nodeId + " is already running on this machine, with another data directory");
+            }
             ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES);
-            boolean isValid = previous.tryLock() != null
-                    && previous.read(bytes) >= LINEAGE_OFFSET
-                    && bytes.getLong(0) == FORMAT_VERSION;
+            boolean isValid = previous.read(bytes) >= LINEAGE_OFFSET && bytes.getLong(0) == FORMAT_VERSION;
             // A process that has opened this file at the same moment must not get the watermark too.
             previous.write(ByteBuffer.allocate(Long.BYTES), 0);
             Files.delete(file);
@@ -116,6 +119,14 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
                             bytes.getLong(LINEAGE_OFFSET),
                             bytes.getLong(EPOCH_OFFSET))
                     : null;
+        }
+    }
+
+    private static boolean tryLock(FileChannel file) throws IOException {
+        try {
+            return file.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
         }
     }
 

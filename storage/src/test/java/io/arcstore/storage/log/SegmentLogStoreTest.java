@@ -19,6 +19,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -88,7 +89,7 @@ class SegmentLogStoreTest extends LogStoreContract {
         crashLog();
         TestFiles.writeZeros(listSegments().getFirst(), 4 * BLOCK_BYTES + 512L * sectorIndex, 512);
         // A group whose sync never completed has no commit block.
-        TestFiles.writeZeros(listSegments().getFirst(), 7 * BLOCK_BYTES, BLOCK_BYTES);
+        eraseCommitBlock(listSegments().getFirst(), 7);
         assertThat(restartAndReplay()).isEqualTo(records);
 
         appendDurably(List.of("later"));
@@ -130,6 +131,46 @@ class SegmentLogStoreTest extends LogStoreContract {
                 .isEqualTo(replaceByLoss(records, 7 * segmentIndex, Math.min(17, 7 * segmentIndex + 7)));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void missingSegmentCanBeReleased(boolean isPurge) throws IOException {
+        writeOneGroupPerRecord(10);
+        crashLog();
+        Files.delete(listSegments().getFirst());
+        log = restartStore();
+        log.replay(new ReplayTranscript());
+
+        for (int index = 0; index < 2; index++) {
+            awaitCallback(callback -> log.deleteBefore(log.createMarker(isPurge), callback));
+        }
+        appendDurably(List.of("later"));
+
+        assertThat(restartAndReplay()).containsExactly("later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void flippedBitInADurableGroupIsRepairedAfterAKillDuringTheNextSync(int blockIndex) throws IOException {
+        List<String> expected = new ArrayList<>(writeOneGroupPerRecord(3));
+        expected.add(crashDuringSync());
+        TestFiles.flipBit(listSegments().getFirst(), (long) blockIndex * BLOCK_BYTES + 30, 0);
+
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+    }
+
+    /** Appends and returns a record, and undoes all that the writer stored after its sync. */
+    private String crashDuringSync() throws IOException {
+        Path segment = listSegments().getLast();
+        byte[] content = Files.readAllBytes(segment);
+        appendDurably(List.of("unsynced"));
+        int endOffset = (int) log.getWrittenBytes() + SegmentFormat.HEADER_BLOCKS * BLOCK_BYTES;
+        crashLog();
+        System.arraycopy(Files.readAllBytes(segment), 0, content, 0, endOffset);
+        Files.write(segment, content);
+        return "unsynced";
+    }
+
     /** A second link keeps the blocks of the original file, which the page cache no longer masks after a reboot. */
     @Test
     void replayedGroupOfAFailedSyncSurvivesTheLossOfThePageCache() throws IOException {
@@ -138,7 +179,7 @@ class SegmentLogStoreTest extends LogStoreContract {
         Path originalBlocks =
                 Files.createLink(directory.resolve("original"), listSegments().getFirst());
         // A group whose sync has failed has no commit block.
-        TestFiles.writeZeros(originalBlocks, 5 * BLOCK_BYTES, BLOCK_BYTES);
+        eraseCommitBlock(originalBlocks, 5);
         assertThat(restartAndListEvents()).isEqualTo(expected);
         assertThat(restartAndReplay()).isEqualTo(expected);
         appendDurably(List.of("later"));
@@ -148,6 +189,36 @@ class SegmentLogStoreTest extends LogStoreContract {
         TestFiles.writeZeros(originalBlocks, 4 * BLOCK_BYTES, BLOCK_BYTES);
 
         assertThat(restartAndListEvents()).isEqualTo(expected);
+    }
+
+    /** Each write to /dev/full fails with ENOSPC. */
+    @Test
+    void restartAfterAKillDuringASyncNeedsNoSpaceForTheWholeSegment() throws IOException {
+        List<String> expected = new ArrayList<>(writeOneGroupPerRecord(3));
+        expected.add(crashDuringSync());
+        Path segment = listSegments().getFirst();
+        Object inode = Files.getAttribute(segment, "unix:ino");
+        Files.createSymbolicLink(Path.of(segment + ".tmp"), Path.of("/dev/full"));
+
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+        assertThat(Files.getAttribute(segment, "unix:ino")).isEqualTo(inode);
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+        assertThat(TestFiles.listFiles(directory, ".tail")).isEmpty();
+    }
+
+    @Test
+    void interruptedRewriteOfTheLastGroupIsCompleted() throws IOException {
+        List<String> records = writeOneGroupPerRecord(3);
+        crashLog();
+        Path segment = listSegments().getFirst();
+        byte[] content = Files.readAllBytes(segment);
+        int offset = 4 * BLOCK_BYTES;
+        Files.write(
+                Path.of(segment + "." + offset + "." + content.length + ".tail"),
+                Arrays.copyOfRange(content, offset, offset + BLOCK_BYTES));
+        Files.write(segment, Arrays.copyOf(content, offset));
+
+        assertThat(restartAndListEvents()).isEqualTo(records);
     }
 
     @Test
@@ -244,6 +315,11 @@ class SegmentLogStoreTest extends LogStoreContract {
         loop.runQueuedCallbacks();
         assertThat(completed).isEmpty();
         assertThat(restartAndReplay()).isEqualTo(records);
+    }
+
+    private static void eraseCommitBlock(Path segment, int blockIndex) throws IOException {
+        TestFiles.writeZeros(segment, SegmentFormat.getOffset(blockIndex), BLOCK_BYTES);
+        TestFiles.writeZeros(segment, SegmentFormat.getOffset(SegmentFormat.getParityIndex(blockIndex)), BLOCK_BYTES);
     }
 
     private FileChannel openChannel(Path file) throws IOException {

@@ -1,6 +1,7 @@
 package io.arcstore.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.storage.api.RestartMemory.Watermark;
 import java.io.IOException;
@@ -38,6 +39,18 @@ class SharedMemoryFileTest {
         assertThat(takeWatermark("cluster", "n2")).isNull();
         assertThat(takeWatermark("cluster", "n1")).isEqualTo(WATERMARK);
         assertThat(takeWatermark("cluster", "n1")).isNotEqualTo(WATERMARK);
+    }
+
+    @Test
+    void secondProcessOfARunningNodeIsRefusedAndLeavesItsWatermark() throws IOException {
+        try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
+            file.takeWatermark("cluster");
+            file.writeWatermark(WATERMARK);
+
+            assertThatThrownBy(() -> takeWatermark("cluster", "n1")).hasMessageContaining("node n1 is already running");
+        }
+
+        assertThat(takeWatermark("cluster", "n1")).isEqualTo(WATERMARK);
     }
 
     @Test

@@ -1,0 +1,54 @@
+package io.arcstore.storage.integrity;
+
+import io.arcstore.storage.common.CorruptDataException;
+import io.arcstore.storage.common.DurableFiles;
+import io.arcstore.storage.common.Pages;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The length and the checksum of the synced part of the manifest. RocksDB takes a manifest that has lost its end for a torn
+ * write, opens an older version and deletes the newer tables. This file shows such a loss if the copy has it too.
+ */
+final class ManifestChecksum {
+    private static final String FILE_NAME = "manifest-checksum";
+    private static final String FORMAT = "arcstore-manifest-checksum 1";
+
+    private ManifestChecksum() {}
+
+    static void recordManifest(Path manifest, long syncedBytes) throws IOException {
+        DurableFiles.writeLines(manifest.resolveSibling(FILE_NAME), describePrefix(manifest, syncedBytes));
+    }
+
+    /** Throws {@link CorruptDataException} if {@code manifest} contradicts an intact record of it. */
+    static void verifyManifest(Path manifest) throws IOException {
+        List<String> lines;
+        try {
+            lines = DurableFiles.readLines(manifest.resolveSibling(FILE_NAME));
+        } catch (CorruptDataException | NoSuchFileException _) {
+            return;
+        }
+        if (lines.getFirst().equals(FORMAT)
+                && manifest.endsWith(lines.get(1))
+                && !lines.equals(describePrefix(manifest, Long.parseLong(lines.get(2))))) {
+            throw new CorruptDataException(
+                    "the manifest " + manifest + " and its copy are damaged or truncated; expected " + lines.get(2)
+                            + " bytes with checksum " + lines.get(3));
+        }
+    }
+
+    private static List<String> describePrefix(Path manifest, long byteCount) throws IOException {
+        try (InputStream input = Files.newInputStream(manifest)) {
+            byte[] prefix = input.readNBytes(Math.toIntExact(byteCount));
+            return List.of(
+                    FORMAT,
+                    manifest.getFileName().toString(),
+                    Integer.toString(prefix.length),
+                    Integer.toHexString(Pages.computeChecksum(prefix, 0)));
+        }
+    }
+}
