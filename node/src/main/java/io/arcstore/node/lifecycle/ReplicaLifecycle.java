@@ -190,6 +190,18 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
     }
 
     @Override
+    public long countUnreplayedBytes() {
+        long byteCount = 0;
+        for (DurableReplica replica : replicas.values()) {
+            RaftLog entries = replica.getLog();
+            long startIndex = Math.max(getAppliedIndex(replica), entries.getBaseIndex());
+            long endIndex = Math.min(replica.recoveredCommitIndex, entries.getLastIndex());
+            byteCount += startIndex < endIndex ? entries.getByteCount(startIndex, endIndex) : 0;
+        }
+        return byteCount;
+    }
+
+    @Override
     public boolean prepareCheckpoint() {
         long unloadedBytes = 0;
         for (DurableReplica replica : listReplicasWithLog()) {

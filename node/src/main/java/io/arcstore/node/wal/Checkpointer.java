@@ -28,8 +28,17 @@ public final class Checkpointer {
     private static final long MAX_PURGE_DELAY_NANOS =
             Math.min(TimeUnit.MINUTES.toNanos(10), ErasureDeadline.DURATION.toNanos() / 4);
 
+    /** A checkpoint waits for a replay with more than this left, whose entries it would log again, perhaps on a full disk. */
+    private static final long MAX_UNREPLAYED_BYTES = 1 << 20;
+
+    /** A damaged replica may never finish its replay. */
+    private static final long REPLAY_STALL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** The replicas whose records are in the log. */
     public interface Source {
+        /** Returns the size of the entries that were committed before the start, and are not applied yet. */
+        long countUnreplayedBytes();
+
         /** Loads the entries that the replay left on disk. Returns false, instead, while they are too many. */
         boolean prepareCheckpoint();
 
@@ -62,6 +71,8 @@ public final class Checkpointer {
 
     private long needsPurgeSinceNanos;
     private boolean isFinalStarted;
+    private long lastUnreplayedBytes;
+    private long lastReplayProgressNanos;
 
     public Checkpointer(
             SharedLog log,
@@ -115,7 +126,18 @@ public final class Checkpointer {
     }
 
     private boolean prepareStart() {
-        return !isInProgress && source.prepareCheckpoint();
+        return !isInProgress && !pollReplayProgress() && source.prepareCheckpoint();
+    }
+
+    /** Returns whether a large replay is advancing. */
+    private boolean pollReplayProgress() {
+        long unreplayedBytes = source.countUnreplayedBytes();
+        if (unreplayedBytes != lastUnreplayedBytes) {
+            lastUnreplayedBytes = unreplayedBytes;
+            lastReplayProgressNanos = nanoClock.getAsLong();
+        }
+        return unreplayedBytes > MAX_UNREPLAYED_BYTES
+                && nanoClock.getAsLong() - lastReplayProgressNanos < REPLAY_STALL_NANOS;
     }
 
     private void startCheckpoint(boolean isPurge, long maxRetainedBytes) {

@@ -8,6 +8,8 @@ import io.arcstore.storage.api.RestartMemory;
 import io.netty.buffer.ByteBuf;
 import java.nio.LongBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class CheckpointerTest {
@@ -35,6 +37,26 @@ class CheckpointerTest {
         assertThat(store.getWrittenBytes()).isBetween(20_000L, 20_000 + MAX_APPEND_BYTES);
     }
 
+    @Test
+    void checkpointWaitsForTheReplayUntilThatEndsOrStalls() {
+        for (boolean isStalled : List.of(false, true)) {
+            PaddedLogStore store = new PaddedLogStore(1, 0);
+            AtomicLong nanos = new AtomicLong();
+            SharedLog log = new SharedLog(store, store, 1, nanos::get, () -> {}, Long.MAX_VALUE);
+            Checkpointer checkpointer =
+                    new Checkpointer(log, store, Runnable::run, store, nanos::get, CHECKPOINT_BYTES);
+            for (int mebibytes = 50; mebibytes >= 10; mebibytes -= 10) {
+                store.unreplayedBytes = (long) mebibytes << 20;
+                assertThat(checkpointer.runMaintenance()).isFalse();
+                nanos.addAndGet(TimeUnit.SECONDS.toNanos(30));
+            }
+
+            store.unreplayedBytes = isStalled ? store.unreplayedBytes : 0;
+
+            assertThat(checkpointer.runMaintenance()).isTrue();
+        }
+    }
+
     private static void appendUntilCheckpoint(PaddedLogStore store) {
         SharedLog log = new SharedLog(store, store, 1, () -> 0, () -> {}, Long.MAX_VALUE);
         Checkpointer checkpointer = new Checkpointer(log, store, Runnable::run, store, () -> 0, CHECKPOINT_BYTES);
@@ -49,6 +71,7 @@ class CheckpointerTest {
         private final double writeAmplification;
         private final long maxCheckpointBytes;
         private long recordBytes;
+        private long unreplayedBytes;
 
         PaddedLogStore(double writeAmplification, long maxCheckpointBytes) {
             this.writeAmplification = writeAmplification;
@@ -74,6 +97,11 @@ class CheckpointerTest {
         @Override
         public long createMarker(boolean isPurge) {
             return 0;
+        }
+
+        @Override
+        public long countUnreplayedBytes() {
+            return unreplayedBytes;
         }
 
         @Override
