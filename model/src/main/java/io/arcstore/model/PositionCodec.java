@@ -107,6 +107,16 @@ public final class PositionCodec {
         return end < 0 ? position : position.getPrefix(end);
     }
 
+    /** Returns whether the hash of {@code position} is that of its first {@code rootDepth} whole segments, or of all if it has fewer. */
+    public static boolean hasOwnHash(Position position, int rootDepth) {
+        byte[] bytes = position.bytes();
+        int end = Position.HASH_BYTES;
+        for (int index = 0; index < rootDepth; index++) {
+            end = Math.max(end, findSegmentEnd(bytes, end));
+        }
+        return position.getRootHash() == hashBytes(bytes, Position.HASH_BYTES, end);
+    }
+
     /** Returns the number of segments of a document position. */
     public static int countSegments(Position position) {
         int count = 0;

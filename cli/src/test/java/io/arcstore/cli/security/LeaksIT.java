@@ -115,6 +115,30 @@ class LeaksIT {
     }
 
     @Test
+    void prefixAboveTheRootDoesNotPermitItsSegmentsUnderTheHashOfAnotherRoot() throws IOException {
+        Position own = encodePath("users/1");
+        byte[] bytes = own.bytes().clone();
+        System.arraycopy(encodePath("sellers/8").bytes(), 0, bytes, 0, Position.HASH_BYTES);
+        Position foreign = new Position(bytes);
+        Arc arc = root.fetchTopology()
+                .getArcIndex()
+                .findOverlapping(Scan.ofDocument(foreign).interval())
+                .getFirst();
+
+        try (ArcstoreClient client = connect(createToken("--prefix=users"))) {
+            assertThat(client.callNode("n1", new Request.Probe(arc.id(), own), TIMEOUT))
+                    .isInstanceOf(Response.ProbeResult.class);
+            assertThat(client.get("users")).isEmpty();
+            for (Request request : List.of(
+                    new Request.Probe(arc.id(), foreign),
+                    new Request.Read(arc.id(), arc.getEpoch(), foreign, List.of(Scan.ofDocument(foreign))))) {
+                assertThat(client.callNode("n1", request, TIMEOUT))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+            }
+        }
+    }
+
+    @Test
     void limitedClientsFollowTheSplitsOfTheirRoot() throws IOException {
         try (ArcstoreClient aboveRoot = connect(createToken("--prefix=shops"));
                 ArcstoreClient collection = connect(createToken("--prefix=shops/1/orders"));

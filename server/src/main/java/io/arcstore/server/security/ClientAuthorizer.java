@@ -130,7 +130,8 @@ public final class ClientAuthorizer {
         }
         for (T item : items) {
             Interval interval = getInterval.apply(item);
-            if (!scope.encloses(interval) || (root != null && !interval.start().startsWith(root))) {
+            if (!scope.permitsAccess(interval)
+                    || (root != null && !interval.start().startsWith(root))) {
                 throw token.createPrefixRefusal();
             }
         }

@@ -65,6 +65,18 @@ final class PrefixScope {
         return rootDepths;
     }
 
+    /** Nodes track writes and locks by root hash, so permitted segments under another hash would reveal those of another root. */
+    boolean permitsAccess(Interval interval) {
+        Position start = interval.start();
+        return encloses(interval) && PositionCodec.hasOwnHash(start, getRootDepth(start));
+    }
+
+    private int getRootDepth(Position position) {
+        return rootDepths.rules().isEmpty()
+                ? RootDepths.DEFAULT_DEPTH
+                : rootDepths.getDepth(PositionCodec.decode(PositionCodec.truncate(position, 1)));
+    }
+
     /** Returns whether {@code interval} lies under one prefix, and has one root hash. */
     boolean encloses(Interval interval) {
         for (Position subtree : subtrees) {
