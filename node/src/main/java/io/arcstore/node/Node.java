@@ -141,7 +141,7 @@ public final class Node implements NodeEndpoint {
                 options.memory().getUnsyncedLogBytes());
         PeerMonitor peers =
                 new PeerMonitor(nodeId, scheduler, outbox, activity, options.demotionNanos(), log::getLineage);
-        rollbackDetector = new RollbackDetector(outbox);
+        rollbackDetector = new RollbackDetector(outbox, log);
         context = new NodeContext(
                 nodeId, options, scheduler, ports.random(), counters, store, log, topology, outbox, peers, calls);
         replicas = new ReplicaRegistry(context, new Environment());

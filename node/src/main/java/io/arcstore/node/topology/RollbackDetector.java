@@ -1,13 +1,14 @@
 package io.arcstore.node.topology;
 
 import io.arcstore.node.core.Outbox;
+import io.arcstore.node.wal.PeerLineages;
+import io.arcstore.node.wal.SharedLog;
+import io.arcstore.node.wal.WalRecord.LineageObservation;
 import io.arcstore.protocol.LogLineage;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,21 +23,16 @@ import org.slf4j.LoggerFactory;
 public final class RollbackDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
 
-    /** Each reboot of a peer begins a lineage. The oldest ones are forgotten. */
-    private static final int MAX_LINEAGES_PER_PEER = 64;
-
     /** The sequence of a lineage that no process may resume. */
     private static final long ENDED = Long.MAX_VALUE;
 
     private final Outbox outbox;
-    private final Map<String, SequencedMap<Long, Observation>> observationsByPeerId = new HashMap<>();
+    private final SharedLog log;
     private final Map<String, Long> refusedIncarnations = new HashMap<>();
     private Consumer<String> rollbackListener = _ -> {};
 
-    /** The last admitted process of a lineage, and the last append that it has synced. */
-    private record Observation(long incarnation, long sequence) {}
-
-    public RollbackDetector(Outbox outbox) {
+    public RollbackDetector(Outbox outbox, SharedLog log) {
+        this.log = log;
         this.outbox = outbox;
     }
 
@@ -66,24 +62,27 @@ public final class RollbackDetector {
 
     /** The heartbeats of different processes may arrive in any order. That can only get a process refused which has exited. */
     private void observeLineage(String peerId, long incarnation, LogLineage lineage) {
-        SequencedMap<Long, Observation> observations =
-                observationsByPeerId.computeIfAbsent(peerId, _ -> new LinkedHashMap<>());
-        Observation last = observations.get(lineage.id());
+        PeerLineages lineages = log.getPeerLineages();
+        LineageObservation last = lineages.findObservation(peerId, lineage.id());
         if (last != null && last.incarnation() != incarnation && lineage.startSequence() < last.sequence()) {
             refuseProcess(peerId, incarnation);
             return;
         }
-        if (last == null && lineage.previousId() != 0) {
-            observations.merge(
-                    lineage.previousId(),
-                    new Observation(0, ENDED),
-                    (earlier, _) -> new Observation(earlier.incarnation(), ENDED));
+        boolean endsLineage = last == null && lineage.previousId() != 0;
+        if (endsLineage) {
+            LineageObservation ended = lineages.findObservation(peerId, lineage.previousId());
+            lineages.putObservation(new LineageObservation(
+                    peerId, lineage.previousId(), ended == null ? 0 : ended.incarnation(), ENDED));
         }
-        observations.put(
-                lineage.id(),
-                new Observation(incarnation, Math.max(lineage.durableSequence(), last == null ? 0 : last.sequence())));
-        while (observations.size() > MAX_LINEAGES_PER_PEER) {
-            observations.pollFirstEntry();
+        long lastSequence = last == null ? 0 : last.sequence();
+        lineages.putObservation(new LineageObservation(
+                peerId, lineage.id(), incarnation, Math.max(lineage.durableSequence(), lastSequence)));
+        boolean passesLastStop = lineage.startSequence() > 0
+                && lastSequence <= lineage.startSequence()
+                && lineage.durableSequence() > lineage.startSequence();
+        if (endsLineage || passesLastStop) {
+            // Copies are usually made while a node is stopped, so this evidence does not wait for the next write.
+            log.runWhenDurable(() -> {});
         }
     }
 

@@ -149,6 +149,7 @@ public final class Checkpointer {
             needsPurge = false;
             observedEntryCount = log.getEntryCount();
         }
+        log.getPeerLineages().markAllUnlogged();
         source.appendCheckpoint(maxRetainedBytes);
         entryCountAtCheckpoint = log.getEntryCount();
         log.runWhenDurable(() -> {

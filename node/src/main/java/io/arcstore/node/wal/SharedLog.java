@@ -39,6 +39,7 @@ public final class SharedLog {
     private final long maxUnsyncedBytes;
     private final Deque<Long> appendStartNanos = new ArrayDeque<>();
     private final List<String> damageDescriptions = new ArrayList<>();
+    private final PeerLineages peerLineages = new PeerLineages();
     private List<ByteBuf> records = new ArrayList<>();
     private List<Runnable> callbacks = new ArrayList<>();
     private long replayedBytes;
@@ -113,6 +114,7 @@ public final class SharedLog {
                 if (record instanceof AppendEnded ended) {
                     lastReplayedAppend = ended;
                     laterEpoch = ended.laterEpoch();
+                    ended.observations().forEach(peerLineages::putObservation);
                 }
                 countEntries(record);
                 listener.onRecord(address, record);
@@ -164,6 +166,10 @@ public final class SharedLog {
         return new LogLineage(lineageId, previousId, startSequence, Math.max(startSequence, durableSequence));
     }
 
+    public PeerLineages getPeerLineages() {
+        return peerLineages;
+    }
+
     /** Returns 0, or a placement epoch that an earlier process of this node has seen and that this one has not reached. */
     public long getLaterEpoch() {
         return laterEpoch;
@@ -205,7 +211,8 @@ public final class SharedLog {
             return;
         }
         long sequence = openSequence++;
-        addRecord(new AppendEnded(nonce, sequence, laterEpoch, lineageId == nonce ? 0 : lineageId));
+        addRecord(new AppendEnded(
+                nonce, sequence, laterEpoch, lineageId == nonce ? 0 : lineageId, peerLineages.takeUnlogged()));
         List<Runnable> submittedCallbacks = callbacks;
         long submittedBytes = appendedBytes;
         appendStartNanos.addLast(nanoClock.getAsLong());

@@ -45,8 +45,12 @@ public sealed interface WalRecord {
             long nonce,
             long sequence,
             @OptionalField(1) @Since(5) long laterEpoch,
-            @OptionalField(2) @Since(5) long lineageId)
+            @OptionalField(2) @Since(5) long lineageId,
+            @OptionalField(3) @Since(6) List<LineageObservation> observations)
             implements WalRecord {}
+
+    /** The last admitted process of one lineage of a peer, and the last append that it has synced. */
+    record LineageObservation(String peerId, long lineageId, long incarnation, long sequence) {}
 
     /** The committed entry at {@code position} in the log of {@code parentArcId}. */
     record SplitOrigin(long parentArcId, LogPosition position) {}

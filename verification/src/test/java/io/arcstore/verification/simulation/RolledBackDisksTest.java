@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rolls back a majority of three nodes while the topology stays the same, so that no epoch shows it. */
@@ -94,6 +95,31 @@ class RolledBackDisksTest {
         restoredNodes.forEach(SimulatedNode::start);
         cluster.awaitHealthy();
         assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    /** A start with another restart memory begins a lineage, as one after a reboot does. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 0", "true, 90", "false, 90"})
+    void witnessRemembersTheLaterStateAfterAPowerLoss(boolean usesOtherRestartMemory, int secondsForCheckpoints) {
+        SimulatedNode restored = cluster.getNode("n1");
+        SimulatedNode witness = cluster.getNode("n2");
+        cluster.getNode("n3").kill();
+        Runnable restoration = restored.killAndSnapshotMachine();
+        if (usesOtherRestartMemory) {
+            restored.cutPower();
+        }
+        restored.start();
+        cluster.runFor((5 + secondsForCheckpoints) * SECOND);
+
+        restoration.run();
+        witness.cutPower();
+        witness.start();
+        restored.start();
+        Set<String> witnessIds = new TreeSet<>();
+        restored.getProcess().getEndpoint().getRollbackDetector().setRollbackListener(witnessIds::add);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(witnessIds).containsExactly("n2");
     }
 
     private void putProfile(String json) {
