@@ -220,7 +220,8 @@ final class SplitRootReader {
                 return;
             }
             read.query().policy.recordFailure(getNanos());
-            if (getRemainingNanos() > 0) {
+            // TOO_LARGE concerns only the share of a partition. Without remaining time, the delegated call times out.
+            if (getRemainingNanos() > 0 || errorResponse.code() == ErrorCode.TOO_LARGE) {
                 delegateRead();
             } else {
                 completeRead(errorResponse);

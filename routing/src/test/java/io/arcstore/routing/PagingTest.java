@@ -9,6 +9,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Stripe;
+import io.arcstore.protocol.PartitionStep;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -16,6 +17,7 @@ import io.arcstore.protocol.ScanResult;
 import io.arcstore.routing.RouterFixture.Completion;
 import io.arcstore.routing.RouterFixture.Sent;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -106,6 +108,40 @@ class PagingTest {
 
         assertThat(fixture.startRead(ORDERS, Subring.of("").withCursor(cursor)).getErrorCode())
                 .isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    void timeoutAfterAnInternalSizeRefusalIsReportedAsUnavailable() {
+        splitIntoStripes();
+        arcs.forEach(fixture.router::learnDescriptor);
+        fixture.requestListener = request -> {
+            Request.Read step = request.asRead();
+            if (step.arcId() == 1) {
+                List<ScanResult> results = Collections.nCopies(step.scans().size(), new ScanResult(List.of(), false));
+                fixture.schedule(
+                        0,
+                        () -> fixture.sendResponse(
+                                request,
+                                new Response.ReadResult(
+                                        1, 1, List.of("n1"), results, new PartitionStep.State(1, "n1"))));
+            } else if (step.arcId() == 3) {
+                fixture.schedule(
+                        0,
+                        () -> fixture.sendResponse(
+                                request, Response.ErrorResponse.of(ErrorCode.TOO_LARGE, "above its share")));
+            }
+        };
+
+        Completion<Page> read = new Completion<>();
+        fixture.router.read(
+                ORDERS,
+                List.of(Subring.of("").withLimit(10)),
+                RouterFixture.TIMEOUT_NANOS / 30,
+                read.results()::add,
+                read.failures()::add);
+        fixture.advanceMillis(RouterFixture.TIMEOUT_MILLIS);
+
+        assertThat(read.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
     @Test

@@ -100,6 +100,11 @@ final class RouterFixture extends ManualScheduler {
         advanceMillis(1000);
     }
 
+    @Override
+    public long getWallClockMillis() {
+        return 0;
+    }
+
     static Topology createTopology(long epoch, Arc arc) {
         List<Member> members = Stream.of("n1", "n2", "n3", "n4")
                 .filter(node -> OWNERS.contains(node) || arc.owners().contains(node))

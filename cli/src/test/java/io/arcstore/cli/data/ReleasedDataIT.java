@@ -24,7 +24,7 @@ class ReleasedDataIT {
     private Path directory;
 
     @ParameterizedTest
-    @CsvSource({"0.1.0,stopped", "0.1.0,killed", "0.2.0,stopped", "0.2.0,killed"})
+    @CsvSource({"0.1.0,stopped", "0.1.0,killed", "0.2.0,stopped", "0.2.0,killed", "0.3.0,stopped", "0.3.0,killed"})
     void dataDirectoriesOpenWholeAndSurviveACrashAfterTheUpgrade(String version, String clusterName) throws Exception {
         extractFixture(version);
         try (TestCluster cluster = TestCluster.startExisting(directory.resolve(clusterName));
@@ -46,7 +46,7 @@ class ReleasedDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void backupRestoresWhole(String version) throws Exception {
         extractFixture(version);
         try (TestCluster cluster = TestCluster.start(directory.resolve("restored"), 1)) {

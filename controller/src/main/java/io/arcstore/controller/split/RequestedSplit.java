@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the next step of a split that an operator has asked for. It keeps no state: the operator repeats the request
@@ -46,7 +47,11 @@ public final class RequestedSplit {
         Arc tail = topology.getArcIndex().findOverlapping(children).getLast();
         Stripe stripe = tail.extent().stripe();
         if (stripe == null) {
-            proposalConsumer.accept(SplitProposal.ofStripes(tail, position, stripeCount));
+            Position nextChild = findChildAfter(tail.extent().interval().start());
+            proposalConsumer.accept(
+                    nextChild == null
+                            ? SplitProposal.ofStripes(tail, position, stripeCount)
+                            : SplitProposal.ofRanges(tail, position, List.of(nextChild)));
             return false;
         }
         if (stripe.collectionLength() != position.bytes().length || stripe.count() != stripeCount) {
@@ -112,6 +117,22 @@ public final class RequestedSplit {
             }
         }
         return false;
+    }
+
+    /**
+     * If {@code boundary} is the end of a child's subtree, returns a child just after it. A split into stripes leaves the arc its
+     * first child, so an empty arc that starts between two children must be cut at one first.
+     */
+    private @Nullable Position findChildAfter(Position boundary) {
+        Position child = boundary.getPrefix(Math.max(
+                position.bytes().length, PositionCodec.findSegmentEnd(boundary.bytes(), position.bytes().length)));
+        if (!boundary.startsWith(position) || !boundary.equals(child.getSubtreeEnd())) {
+            return null;
+        }
+        String segment = PositionCodec.decodeLastSegment(child);
+        String nextSegment = segment.matches("[0-9]{1,20}") ? "0" + segment : segment + " ";
+        return PositionCodec.encode(
+                coordinate.resolve(nextSegment), topology.getSettings().rootDepths());
     }
 
     private List<Arc> findArcs() {

@@ -291,6 +291,11 @@ final class PartitionReader {
         }
 
         @Override
+        public boolean pausesCommits() {
+            return read.commitPauseNanos() > 0;
+        }
+
+        @Override
         public ReplyChannel getChannel() {
             return channel;
         }

@@ -146,6 +146,7 @@ public final class ArcScanner {
         private final @Nullable Position root;
         private final List<Scan> scans;
         private final ReplyChannel channel;
+        private final boolean pausesCommits;
         private final long startNanos = context.getNanos();
 
         ArcRead(ArcStateMachine machine, @Nullable Position root, List<Scan> scans, BoundedScan.Caller caller) {
@@ -154,11 +155,12 @@ public final class ArcScanner {
             this.root = root;
             this.scans = scans;
             this.channel = caller.getChannel();
+            this.pausesCommits = caller.pausesCommits();
         }
 
         @Override
         public void readStore(ScanLimit limit, boolean isLong, Consumer<Optional<ScanOutcome>> callback) {
-            if (limit.maxBytes() <= memory.getSmallBytes()) {
+            if (limit.maxBytes() <= memory.getSmallBytes() || pausesCommits) {
                 startRun(limit, isLong, callback);
                 return;
             }

@@ -32,6 +32,11 @@ public record BoundedScan(
         default boolean isContinuation() {
             return false;
         }
+
+        /** Returns whether writes wait for these scans, which must then end before their commit pause does. */
+        default boolean pausesCommits() {
+            return false;
+        }
     }
 
     /** {@code expectedBytes} is the first reservation. */

@@ -40,15 +40,26 @@ record ConnectionVersion(int version, NodeEndpoint node) {
         return new HelloReply.Accepted(nodeId, version);
     }
 
-    /** Throws INVALID_REQUEST if {@code request} uses what the cluster has not enabled, or would add a node that is too old. */
+    /** Throws if {@code request} uses what the cluster has not enabled, or would add a node that is too old. */
     void checkRequest(Request request) {
         ClusterVersion cluster = getClusterVersion(node);
-        if (node.getTopology() != null && !FormatVersions.isSupported(request, cluster.enabled())) {
-            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(request));
+        if (node.getTopology() != null) {
+            requireEnabled(request, cluster);
         }
         if (request instanceof ControllerRequest.ChangeMembers change
                 && change.change() instanceof ControllerRequest.AddNodes) {
             requireNodeVersion(version, cluster.required());
+        }
+    }
+
+    /** A client can learn of the end of a finalization before this node does. It retries after UNAVAILABLE. */
+    static void requireEnabled(Request request, ClusterVersion cluster) {
+        if (!FormatVersions.isSupported(request, cluster.enabled())) {
+            throw new ArcstoreException(
+                    FormatVersions.isSupported(request, cluster.required())
+                            ? ErrorCode.UNAVAILABLE
+                            : ErrorCode.INVALID_REQUEST,
+                    FormatVersions.describeUnsupported(request));
         }
     }
 

@@ -1,13 +1,20 @@
 package io.arcstore.verification.simulation;
 
+import static io.arcstore.protocol.Mutation.ANY_VERSION;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Transactions;
+import io.arcstore.protocol.CallTiming;
+import io.arcstore.protocol.Mutation.Kind;
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
+import io.arcstore.protocol.Response;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
@@ -145,6 +152,35 @@ class TransactionGroupTest {
                                 : 0)
                         .max())
                 .hasValue(4);
+    }
+
+    @Test
+    void retriedWriteKeepsItsPositionBeforeLaterCalls() {
+        SimulatedCluster cluster = startSplitCluster(1);
+        Arc arc = cluster.getInspector().getArc(SELLER);
+        var deletion = new io.arcstore.protocol.Mutation(
+                Kind.DELETE_SUBTREE, cluster.getInspector().getPosition(SELLER), new byte[0], ANY_VERSION);
+
+        List<Long> versions = IntStream.range(0, 20)
+                .mapToObj(sequence -> new Request.Write(
+                        arc.id(),
+                        arc.getEpoch(),
+                        new RequestId(7, sequence),
+                        getCoordinatorLogIndex(cluster),
+                        false,
+                        true,
+                        deletion.position(),
+                        List.of(deletion),
+                        sequence == 19 ? new CallTiming(1000, 4000) : null))
+                .map(write -> cluster.getOperator().callNode(findLeader(cluster, SELLER), write))
+                .toList()
+                .stream()
+                .map(reply -> reply.awaitValue()
+                        .requireType(Response.WriteResult.class)
+                        .version())
+                .toList();
+
+        assertThat(versions.get(19)).isLessThan(versions.get(18));
     }
 
     /** Returns a list that receives the command of each entry that a leader sends from now on. */

@@ -1,5 +1,6 @@
 package io.arcstore.verification.simulation.scenarios;
 
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -12,12 +13,17 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestedSplitTest extends Scenario {
     @Test
@@ -41,5 +47,24 @@ class RequestedSplitTest extends Scenario {
         assertThat(proposals)
                 .map(proposal -> proposal.factory().apply(7L, 8L))
                 .containsExactly(new Split.RangeSplit(7, 8, List.of(root.start(), root.end())));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"orders", "2026"})
+    void emptyTailBehindAStripedChildCanBeStriped(String child) {
+        operator.requestStripeSplit(ROOT + "/" + child, 2).awaitValue();
+        cluster.awaitHealthy();
+
+        assertThat(IntStream.range(0, 5).anyMatch(_ -> advanceToStripes()))
+                .as("the split is complete")
+                .isTrue();
+    }
+
+    private boolean advanceToStripes() {
+        cluster.runFor(SECOND);
+        return operator.callController(new ControllerRequest.SplitRoot(ROOT, new ControllerRequest.Stripes(2)))
+                .awaitValue()
+                .requireType(ControllerResponse.SplitProgress.class)
+                .isComplete();
     }
 }

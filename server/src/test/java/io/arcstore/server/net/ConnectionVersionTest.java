@@ -1,0 +1,25 @@
+package io.arcstore.server.net;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arcstore.model.ClusterVersion;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Position;
+import io.arcstore.protocol.CallTiming;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConnectionVersionTest {
+    @ParameterizedTest
+    @CsvSource({"4, INVALID_REQUEST", "5, UNAVAILABLE", "6, UNAVAILABLE"})
+    void newerRequestIsRetriableDuringAFinalization(int requiredVersion, ErrorCode expectedCode) {
+        Request write = new Request.Write(
+                1, 1, new RequestId(1, 1), 0, false, false, Position.MIN, List.of(), new CallTiming(1, 1));
+
+        assertThatThrownBy(() -> ConnectionVersion.requireEnabled(write, new ClusterVersion(4, requiredVersion)))
+                .hasFieldOrPropertyWithValue("code", expectedCode);
+    }
+}
