@@ -5,6 +5,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.Split;
 import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
+import io.arcstore.raft.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +54,24 @@ public sealed interface RepairRequest extends Request {
     record SaveIntervals(long arcId, long fileId, int keyPrefix, List<Interval> intervals) implements RepairRequest {}
 
     /**
-     * Makes the receiver save its unapplied writes from the first one that reads {@code lostIntervals}, and asks for the
-     * {@link RepairResponse.OutcomeList} of those entries.
+     * Makes the receiver save its logged writes in {@code lostIntervals}, and all unapplied ones from the first that reads those. The
+     * answer is the {@link RepairResponse.OutcomeList} of its unapplied entries.
      */
     @Tag(1306)
     @Since(5)
     record PrepareReplay(long arcId, long fileId, List<Interval> lostIntervals) implements RepairRequest {}
+
+    /** Makes the receiver's frozen replica apply the entries that {@code outcomes} decides, if its log has them all. */
+    @Tag(1307)
+    @Since(6)
+    record CatchUpReplica(long arcId, AppliedOutcomes outcomes) implements RepairRequest {}
+
+    /**
+     * Asks the leader to log the salvage of the sender's replica, directly after the entry {@code applied}. CONDITION_FAILED says
+     * that the arc has continued without that salvage.
+     */
+    @Tag(1308)
+    @Since(6)
+    record LogSalvage(long arcId, LogPosition applied, long salvageId, List<Interval> lostIntervals)
+            implements RepairRequest {}
 }

@@ -4,6 +4,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.SavedFile;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
@@ -17,6 +18,7 @@ public sealed interface RepairResponse extends Response {
      *
      * @param state empty unless it was requested; it and the documents are then those of {@code appliedIndex}
      * @param continuation where the size limit has ended the reply, or null
+     * @param outcomes null if the replica does not know the outcomes of its applied entries
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Tag(1300)
@@ -27,7 +29,8 @@ public sealed interface RepairResponse extends Response {
             byte[] state,
             List<Interval> intervals,
             List<StoredDocument> documents,
-            @Nullable Position continuation)
+            @Nullable Position continuation,
+            @OptionalField(1) @Nullable AppliedOutcomes outcomes)
             implements RepairResponse {}
 
     /** A hash of the positions, versions and texts of the documents before {@code end}, and the last version of their arc. */

@@ -3,6 +3,7 @@ package io.arcstore.node.read;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.OutcomeTracker;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.raft.Entry;
@@ -100,6 +101,30 @@ public abstract class ReadBarrier {
 
     private long getCoveredIndex() {
         return leaderTerm == 0 ? passedIndex : 0;
+    }
+
+    /**
+     * Runs {@code task} once no accepted loss can undo a write to the root that {@code machine} has applied so far, which is usually at
+     * once. After a timeout the barrier fails instead.
+     */
+    protected final void runWhenLogged(ArcStateMachine machine, long nowNanos, Runnable task) {
+        OutcomeTracker outcomes = machine.getOutcomes();
+        long index = outcomes.getLastUnloggedWriteIndex(rootHash);
+        if (outcomes.isLoggedThrough(index)) {
+            task.run();
+            return;
+        }
+        replica.await(() -> outcomes.isLoggedThrough(index), nowNanos + ReadConfirmer.TIMEOUT_NANOS, () -> {
+            if (outcomes.isLoggedThrough(index) && machine.equals(replica.findMachine())) {
+                task.run();
+            } else {
+                onFailed(ErrorCode.UNAVAILABLE, "awaits the logged outcome of a write in");
+            }
+        });
+    }
+
+    protected final long getRootHash() {
+        return rootHash;
     }
 
     /** Returns the term in which the barrier has passed on an established leader, or 0. */

@@ -170,6 +170,11 @@ public final class ReadService {
 
         @Override
         protected void onPassed(ArcStateMachine machine) {
+            // Waiting here as well keeps results from accumulating while the arc has no leader.
+            runWhenLogged(machine, context.getNanos(), () -> runScans(machine));
+        }
+
+        private void runScans(ArcStateMachine machine) {
             Arc arc = machine.getArc();
             if (!checkRoute(arc)) {
                 return;
@@ -179,7 +184,13 @@ public final class ReadService {
                 return;
             }
             List<Scan> scans = read.root() == null ? ArcScanner.clipScans(read.scans(), arc) : read.scans();
-            scanner.scan(machine, read.root(), scans, ScanLimit.FULL_REPLY, this, results -> respond(machine, results));
+            scanner.scan(
+                    machine,
+                    read.root(),
+                    scans,
+                    ScanLimit.FULL_REPLY,
+                    this,
+                    results -> runWhenLogged(machine, context.getNanos(), () -> respond(machine, results)));
         }
 
         @Override

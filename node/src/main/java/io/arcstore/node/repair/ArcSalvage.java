@@ -8,11 +8,13 @@ import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
+import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.topology.ControllerStore;
+import io.arcstore.protocol.AppliedOutcomes;
 import io.arcstore.protocol.LoggedOutcomes;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse.IntervalContents;
@@ -20,6 +22,7 @@ import io.arcstore.protocol.RepairResponse.OutcomeList;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.FormatVersions;
+import io.arcstore.raft.LogPosition;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreView;
@@ -31,6 +34,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * The last resort for an arc that no owner has intact. Only an operator starts it.
@@ -38,11 +42,15 @@ import java.util.function.Consumer;
  * <ol>
  *   <li>Every owner freezes its replica durably. None can then acknowledge a write that depends on a document which is lost here.
  *   <li>The salvage ends unless this replica has the highest applied index, so that it has every outcome that an owner knows.
- *   <li>It fills its damaged intervals from the owners whose content of them is intact and valid at that index.
- *   <li>Every owner saves what it can read of the remaining intervals, and its unapplied writes that may depend on them.
+ *   <li>The other owners {@linkplain ReplicaCatchUp catch up} to that index.
+ *   <li>This replica fills its damaged intervals from the owners whose content of them is intact and valid at that index.
+ *   <li>Every owner saves what it can read of the remaining intervals, its logged writes in them, and those that may depend on them.
  *   <li>This replica empties them, and stores the outcomes from the most current log, by which it will apply those writes.
- *   <li>It flushes and unfreezes. The other owners stay frozen until they have its snapshot.
+ *   <li>It flushes and unfreezes, and serves once the {@link SalvageProposer} has logged the salvage. The other owners stay frozen until
+ *       they have its snapshot, and one that was not frozen stops at that entry.
  * </ol>
+ *
+ * <p>Invariant: every value in an emptied interval that an owner can read, in its store or its log, is in a saved file.
  *
  * <p>A failure or a crash leaves the replicas frozen, and the operator repeats the salvage.
  */
@@ -52,24 +60,29 @@ final class ArcSalvage {
     private final BufferedStore store;
     private final Counters counters;
     private final TopologyCache topology;
+    private final RandomGenerator random;
     private final OwnerCalls owners;
 
-    ArcSalvage(BufferedStore store, Counters counters, TopologyCache topology, OwnerCalls owners) {
-        this.store = store;
-        this.counters = counters;
-        this.topology = topology;
+    ArcSalvage(NodeContext context, OwnerCalls owners) {
+        this.store = context.store();
+        this.counters = context.counters();
+        this.topology = context.topology();
+        this.random = context.random();
         this.owners = owners;
     }
 
     /** {@code callback} gets an error, or {@link Response.Done} also if another owner must do the salvage. */
     void salvageReplica(ArcReplica replica, long fileId, Consumer<Response> callback) {
         Request freeze = new RepairRequest.FreezeReplica(replica.getArcId());
-        if (owners.isSupported(replica, freeze)) {
+        Request lastRequest = replica.getArcId() == Arc.CONTROLLER_ID
+                ? freeze
+                : new RepairRequest.LogSalvage(replica.getArcId(), LogPosition.NONE, 0, List.of());
+        if (owners.isSupported(replica, lastRequest)) {
             Attempt attempt = new Attempt(replica, fileId, callback);
             attempt.callOwners(freeze, attempt::compareIndexes);
         } else {
-            callback.accept(
-                    Response.ErrorResponse.of(ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(freeze)));
+            callback.accept(Response.ErrorResponse.of(
+                    ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(lastRequest)));
         }
     }
 
@@ -79,6 +92,7 @@ final class ArcSalvage {
         private final int keyPrefix;
         private final long fileId;
         private final Consumer<Response> callback;
+        private final long salvageId = random.nextLong() | 1;
 
         Attempt(ArcReplica replica, long fileId, Consumer<Response> callback) {
             this.replica = replica;
@@ -97,9 +111,18 @@ final class ArcSalvage {
                         if (responses.values().stream().anyMatch(this::isBetterSource)) {
                             callback.accept(new Response.Done());
                         } else {
-                            salvageNextMarks();
+                            catchUpOwners();
                         }
                     }));
+        }
+
+        private void catchUpOwners() {
+            AppliedOutcomes outcomes = ReplicaCatchUp.findAppliedOutcomes(machine);
+            if (outcomes == null) {
+                salvageNextMarks();
+            } else {
+                callOwners(new RepairRequest.CatchUpReplica(replica.getArcId(), outcomes), this::salvageNextMarks);
+            }
         }
 
         private boolean isBetterSource(Response response) {
@@ -151,11 +174,21 @@ final class ArcSalvage {
                     callback.accept(
                             Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "the store has found more damage"));
                 } else if (marks.get().isEmpty()) {
-                    store.flush(() -> continueAfter(List.of(), this::unfreezeReplica));
+                    finishSalvage();
                 } else {
                     onMarks.accept(marks.get());
                 }
             });
+        }
+
+        /** Also a salvage that has emptied nothing is logged, because its replica may have stopped at the entry of an earlier one. */
+        private void finishSalvage() {
+            Runnable unfreeze = () -> store.flush(() -> continueAfter(List.of(), this::unfreezeReplica));
+            if (replica.getArcId() == Arc.CONTROLLER_ID) {
+                unfreeze.run();
+            } else {
+                prepareReplay(List.of(), unfreeze);
+            }
         }
 
         private List<Interval> listMarks(StoreView view, Interval interval) {
@@ -197,35 +230,43 @@ final class ArcSalvage {
             } else {
                 callOwners(
                         new RepairRequest.SaveIntervals(replica.getArcId(), fileId, keyPrefix, lost),
-                        () -> prepareReplay(lost));
+                        () -> prepareReplay(lost, this::salvageNextMarks));
             }
         }
 
-        private void prepareReplay(List<Interval> lost) {
+        private void prepareReplay(List<Interval> lost, Runnable nextStep) {
             owners.callOwners(
                     replica,
                     new RepairRequest.PrepareReplay(replica.getArcId(), fileId, lost),
                     STEP_TIMEOUT_NANOS,
-                    responses -> continueAfter(responses.values(), () -> emptyIntervals(lost, responses.values())));
+                    responses -> continueAfter(responses.values(), () -> {
+                        emptyIntervals(lost, responses.values());
+                        nextStep.run();
+                    }));
         }
 
         /** The most current log of an arc holds all its committed entries. The state is durable no later than the deletion. */
         private void emptyIntervals(List<Interval> lost, Collection<Response> responses) {
             Map<Long, LoggedOutcomes> logsByArcId = new TreeMap<>();
+            List<LoggedOutcomes> logs = new ArrayList<>();
             for (Response response : responses) {
                 for (LoggedOutcomes log :
                         response.requireType(OutcomeList.class).logs()) {
-                    logsByArcId.merge(
-                            log.arcId(),
-                            log,
-                            (first, second) -> second.logEnd().isAfter(first.logEnd()) ? second : first);
+                    if (log.logEnd().equals(LogPosition.NONE)) {
+                        logs.add(log);
+                    } else {
+                        logsByArcId.merge(
+                                log.arcId(),
+                                log,
+                                (first, second) -> second.logEnd().isAfter(first.logEnd()) ? second : first);
+                    }
                 }
             }
-            machine.getOutcomes().beginReplay(lost, List.copyOf(logsByArcId.values()));
+            logs.addAll(logsByArcId.values());
+            machine.getOutcomes().beginReplay(salvageId, lost, logs);
             machine.scheduleStore();
             replaceIntervals(lost, List.of());
             counters.add(Counter.EMPTIED_RANGES, lost.size());
-            salvageNextMarks();
         }
 
         /** Replaces whole intervals, so that a deleted document stays absent. */

@@ -1,10 +1,12 @@
 package io.arcstore.node.repair;
 
+import io.arcstore.model.Interval;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.snapshot.SnapshotReceiver;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
+import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse.IntervalContents;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
@@ -25,6 +27,7 @@ final class DamageRepairer {
     private final DamageDetector detector;
     private final OwnerCalls owners;
     private final SnapshotReceiver snapshotReceiver;
+    private final DocumentSaver saver;
     private final ArcSalvage salvage;
     private final Queue<Pass> queuedPasses = new ArrayDeque<>();
     private long nextPassNanos;
@@ -47,12 +50,14 @@ final class DamageRepairer {
             DamageDetector detector,
             OwnerCalls owners,
             SnapshotReceiver snapshotReceiver,
+            DocumentSaver saver,
             ArcSalvage salvage) {
         this.scheduler = scheduler;
         this.replicas = replicas;
         this.detector = detector;
         this.owners = owners;
         this.snapshotReceiver = snapshotReceiver;
+        this.saver = saver;
         this.salvage = salvage;
         this.nextPassNanos = scheduler.getNanos();
     }
@@ -82,13 +87,33 @@ final class DamageRepairer {
                     salvageNextReplica(pass, damaged.iterator());
                 }
             };
-            damaged.forEach(replica -> requestRebuild(replica, countDown));
+            damaged.forEach(replica -> repairReplica(replica, countDown));
             countDown.run();
         });
     }
 
-    private void requestRebuild(ArcReplica replica, Runnable onComplete) {
+    private void repairReplica(ArcReplica replica, Runnable onComplete) {
         ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
+        List<Interval> unsaved = machine.getDamage().getUnsavedIntervals();
+        if (unsaved.isEmpty()) {
+            requestRebuild(replica, machine, onComplete);
+            return;
+        }
+        saver.saveIntervals(
+                new RepairRequest.SaveIntervals(
+                        replica.getArcId(),
+                        scheduler.getWallClockMillis(),
+                        machine.getKeyspace().keyPrefix(),
+                        unsaved),
+                response -> {
+                    if (response instanceof Response.Done) {
+                        machine.getDamage().setUnsavedIntervals(List.of());
+                    }
+                    onComplete.run();
+                });
+    }
+
+    private void requestRebuild(ArcReplica replica, ArcStateMachine machine, Runnable onComplete) {
         owners.findIntactOwner(replica, machine.getState(), responses -> {
             String sourceId = responses.keySet().stream()
                     .filter(nodeId -> OwnerCalls.isIntact(responses.get(nodeId)))
@@ -98,7 +123,20 @@ final class DamageRepairer {
                     .setUnrepairable(sourceId == null
                             && machine.getDamage().isConfirmed()
                             && responses.values().stream().allMatch(IntervalContents.class::isInstance));
-            if (sourceId != null && replica.getIntegrity() != Integrity.INTACT) {
+            for (Response response : responses.values()) {
+                // A snapshot would skip that split, and leave the logs of the child arcs without a state.
+                if (response instanceof IntervalContents contents
+                        && contents.outcomes() != null
+                        && contents.outcomes().splitEpoch() > machine.getArc().splitEpoch()
+                        && machine.equals(replica.findMachine())
+                        && !machine.getDamage().isFrozen()) {
+                    ReplicaCatchUp.beginCatchUp(replica, contents.outcomes());
+                }
+            }
+            if (sourceId != null
+                    && replica.getIntegrity() != Integrity.INTACT
+                    && !machine.isCatchingUp()
+                    && machine.getDamage().getUnsavedIntervals().isEmpty()) {
                 snapshotReceiver.requestSnapshot(replica, sourceId);
             }
             onComplete.run();

@@ -15,6 +15,7 @@ import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.node.store.ScanExecutor;
+import io.arcstore.protocol.AppliedOutcomes;
 import io.arcstore.protocol.RepairRequest.ReadIntervals;
 import io.arcstore.protocol.RepairResponse.IntervalContents;
 import io.arcstore.protocol.Response;
@@ -112,6 +113,7 @@ final class IntervalSource {
                 .forEach(requested::remove);
 
         boolean isIntact = replica.getIntegrity() == Integrity.INTACT;
+        AppliedOutcomes outcomes = ReplicaCatchUp.findAppliedOutcomes(machine);
         ContentReader reader =
                 new ContentReader(extent.getKeyPrefix(), context.options().snapshotChunkBytes());
         readCount++;
@@ -126,7 +128,8 @@ final class IntervalSource {
                                     new byte[0],
                                     reader.intervals,
                                     reader.documents,
-                                    continuation);
+                                    continuation,
+                                    outcomes);
                         }),
                         contents -> {
                             readCount--;
@@ -155,7 +158,7 @@ final class IntervalSource {
     }
 
     static Response createEmptyContents() {
-        return new IntervalContents(0, 0, false, new byte[0], List.of(), List.of(), null);
+        return new IntervalContents(0, 0, false, new byte[0], List.of(), List.of(), null, null);
     }
 
     /** Collects the documents between the marks of a view, up to the limits of one reply. */

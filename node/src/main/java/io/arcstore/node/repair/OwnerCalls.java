@@ -5,6 +5,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
+import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.core.PeerCalls;
 import io.arcstore.node.core.PeerMonitor;
 import io.arcstore.node.core.TopologyCache;
@@ -16,6 +17,7 @@ import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse.IntervalContents;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.PeerState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,17 +33,22 @@ import org.jspecify.annotations.Nullable;
 final class OwnerCalls {
     static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final long LAG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long LAG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final String nodeId;
+    private final Scheduler scheduler;
     private final PeerCalls calls;
     private final PeerMonitor peers;
     private final TopologyCache topology;
     private final ReplicaRegistry replicas;
 
-    OwnerCalls(String nodeId, PeerCalls calls, PeerMonitor peers, TopologyCache topology, ReplicaRegistry replicas) {
-        this.nodeId = nodeId;
-        this.calls = calls;
-        this.peers = peers;
-        this.topology = topology;
+    OwnerCalls(NodeContext context, ReplicaRegistry replicas) {
+        this.nodeId = context.nodeId();
+        this.scheduler = context.scheduler();
+        this.calls = context.calls();
+        this.peers = context.peers();
+        this.topology = context.topology();
         this.replicas = replicas;
     }
 
@@ -73,7 +80,7 @@ final class OwnerCalls {
         return response instanceof IntervalContents contents && contents.appliedIndex() > 0;
     }
 
-    /** Asks the other owners for the {@link IntervalContents} of {@code intervals} at the index of {@code state}. */
+    /** Asks the other owners for the {@link IntervalContents} of {@code intervals} at the index of {@code state}. It waits for lagging ones. */
     void readIntervals(
             ArcReplica replica, ArcState state, List<Interval> intervals, Consumer<Map<String, Response>> callback) {
         readIntervals(replica, listPeerIds(replica), state, intervals, callback);
@@ -85,7 +92,31 @@ final class OwnerCalls {
             ArcState state,
             List<Interval> intervals,
             Consumer<Map<String, Response>> callback) {
-        callSources(replica, sourceIds, createRead(state, intervals), _ -> false, callback);
+        readFromCurrentSources(
+                replica, sourceIds, createRead(state, intervals), scheduler.getNanos() + LAG_TIMEOUT_NANOS, callback);
+    }
+
+    private void readFromCurrentSources(
+            ArcReplica replica,
+            List<String> sourceIds,
+            Request read,
+            long deadlineNanos,
+            Consumer<Map<String, Response>> callback) {
+        callSources(replica, sourceIds, read, _ -> false, responses -> {
+            List<String> laggingIds = sourceIds.stream()
+                    .filter(sourceId -> IntervalSource.isLagRefusal(Objects.requireNonNull(responses.get(sourceId))))
+                    .toList();
+            if (laggingIds.isEmpty() || scheduler.getNanos() - deadlineNanos >= 0) {
+                callback.accept(responses);
+                return;
+            }
+            scheduler.schedule(
+                    LAG_RETRY_NANOS,
+                    () -> readFromCurrentSources(replica, laggingIds, read, deadlineNanos, laterResponses -> {
+                        responses.putAll(laterResponses);
+                        callback.accept(responses);
+                    }));
+        });
     }
 
     /**

@@ -27,6 +27,7 @@ public final class RepairService {
     private final DamageRepairer repairer;
     private final DocumentSaver saver;
     private final Scrubber scrubber;
+    private final SalvageProposer salvageProposer;
     private final DisconnectedWrites disconnectedWrites;
 
     public RepairService(
@@ -40,21 +41,23 @@ public final class RepairService {
         this.intervalSource = new IntervalSource(context, replicas, snapshotReceiver);
         this.checksumSource = new ChecksumSource(context, replicas);
         this.saver = new DocumentSaver(context.store(), savedFiles);
-        OwnerCalls owners =
-                new OwnerCalls(context.nodeId(), context.calls(), context.peers(), context.topology(), replicas);
+        OwnerCalls owners = new OwnerCalls(context, replicas);
         this.repairer = new DamageRepairer(
                 context.scheduler(),
                 replicas,
                 new DamageDetector(context.store(), context.counters(), replicas),
                 owners,
                 snapshotReceiver,
-                new ArcSalvage(context.store(), context.counters(), context.topology(), owners));
+                saver,
+                new ArcSalvage(context, owners));
+        this.salvageProposer = new SalvageProposer(context, replicas);
         this.scrubber = new Scrubber(context, replicas, pages);
         this.disconnectedWrites = new DisconnectedWrites(replicas, savedFiles, context.scheduler());
     }
 
     public void runMaintenance() {
         repairer.runMaintenance();
+        salvageProposer.runMaintenance();
         disconnectedWrites.runMaintenance();
         scrubber.runMaintenance();
         checksumSource.releaseIdleCaptures();
@@ -81,6 +84,9 @@ public final class RepairService {
             case RepairRequest.ComputeChecksum compute -> checksumSource.onRequest(compute, responder);
             case RepairRequest.ConfirmSplit _ -> responder.accept(new Response.Done());
             case RepairRequest.FreezeReplica freeze -> freezeReplica(freeze.arcId(), responder);
+            case RepairRequest.CatchUpReplica catchUp ->
+                ReplicaCatchUp.onRequest(context, replicas.find(catchUp.arcId()), catchUp.outcomes(), responder);
+            case RepairRequest.LogSalvage log -> salvageProposer.onRequest(log, responder);
             case RepairRequest.SaveIntervals save -> saver.saveIntervals(save, responder);
             case RepairRequest.PrepareReplay prepare -> {
                 UnappliedLogReader reader = new UnappliedLogReader(

@@ -15,12 +15,13 @@ import io.arcstore.node.wal.WalRecord.SplitOrigin;
 import io.arcstore.protocol.EntryOutcome;
 import io.arcstore.protocol.LoggedOutcomes;
 import io.arcstore.protocol.Mutation;
+import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.RaftLog;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Collects what a salvage needs from the unapplied entries of one replica, and from those of the arcs that they split from it. */
+/** Collects what a salvage needs from the log of one replica, and from those of the arcs that its unapplied entries split from it. */
 final class UnappliedLogReader {
     private final ReplicaRegistry replicas;
     private final Topology topology;
@@ -36,27 +37,35 @@ final class UnappliedLogReader {
 
     void readReplica(long arcId) {
         ArcReplica replica = replicas.find(arcId);
-        if (replica == null) {
-            return;
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        for (DurableReplica durable : replicas.listDurableReplicas()) {
+            if (durable.getId().arcId() == arcId) {
+                RaftLog log = durable.getLog();
+                long appliedIndex = machine == null ? log.getBaseIndex() : machine.getAppliedIndex();
+                // Without marks, the store has the effects of the applied entries.
+                boolean hasMarks = machine != null && machine.getDamage().hasMarks();
+                for (long index = log.getBaseIndex() + 1; hasMarks && index <= appliedIndex; index++) {
+                    UnappliedWrites.listWrites(log.getEntry(index)).forEach(this::addLostMutations);
+                }
+                if (machine != null) {
+                    UnappliedWrites.forEachOpenWrite(machine, this::addIfAffected);
+                }
+                readLog(arcId, log, appliedIndex);
+            }
         }
-        RaftLog log = replica.getRaft().getLog();
-        ArcStateMachine machine = replica.findMachine();
-        if (machine != null) {
-            UnappliedWrites.forEachOpenWrite(machine, this::addIfAffected);
-        }
-        readLog(arcId, log, machine == null ? log.getBaseIndex() : machine.getAppliedIndex());
     }
 
     List<LoggedOutcomes> getLogs() {
         return logs;
     }
 
-    /** Returns the mutations of the first write that reads a lost document, and of all later writes. */
+    /** Returns the mutations in the lost intervals, and all from the first unapplied write that reads a lost document. */
     List<Mutation> getAffectedMutations() {
         return affectedMutations;
     }
 
-    private void readLog(long arcId, RaftLog log, long appliedIndex) {
+    /** Returns the outcomes up to {@code appliedIndex}, which a child arc has inherited from its parent. */
+    private List<EntryOutcome> readLog(long arcId, RaftLog log, long appliedIndex) {
         List<EntryOutcome> outcomes = new ArrayList<>();
         for (long index = appliedIndex + 1; index <= log.getLastIndex(); index++) {
             byte[] encoded = log.getEntry(index).command();
@@ -75,13 +84,19 @@ final class UnappliedLogReader {
                 }
             }
         }
-        logs.add(new LoggedOutcomes(arcId, log.getEnd(), outcomes));
+        logs.add(new LoggedOutcomes(arcId, log.getEnd(), List.copyOf(outcomes)));
         for (DurableReplica child : replicas.listDurableReplicas()) {
             SplitOrigin origin = child.findOrigin();
             if (origin != null && origin.parentArcId() == arcId && child.isAwaitingSplit()) {
-                readLog(child.getId().arcId(), child.getLog(), origin.position().index());
+                List<EntryOutcome> inherited = readLog(
+                        child.getId().arcId(), child.getLog(), origin.position().index());
+                logs.add(new LoggedOutcomes(arcId, LogPosition.NONE, inherited));
+                outcomes.addAll(inherited);
             }
         }
+        return outcomes.stream()
+                .filter(outcome -> outcome.index() <= appliedIndex)
+                .toList();
     }
 
     /**
@@ -105,7 +120,16 @@ final class UnappliedLogReader {
     private void addIfAffected(List<Mutation> write) {
         if (!affectedMutations.isEmpty() || write.stream().anyMatch(this::readsLostDocument)) {
             affectedMutations.addAll(write);
+        } else {
+            addLostMutations(write);
         }
+    }
+
+    private void addLostMutations(List<Mutation> write) {
+        write.stream()
+                .filter(mutation ->
+                        !lostIntervals.intersect(mutation.getInterval()).isEmpty())
+                .forEach(affectedMutations::add);
     }
 
     private boolean readsLostDocument(Mutation mutation) {

@@ -10,6 +10,7 @@ import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftLog;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the positions that the unapplied entries of a replica may change. Every other position has the same content before and
@@ -27,7 +28,11 @@ final class UnappliedWrites {
                     .forEach(mutation -> written.add(mutation.getInterval()));
             forEachOpenWrite(machine, collector);
             for (long index = machine.getAppliedIndex() + 1; index <= lastIndex; index++) {
-                listWrites(log.getEntry(index)).forEach(collector);
+                Command command = decodeCommand(log.getEntry(index));
+                listWrites(command).forEach(collector);
+                if (command instanceof Command.RecordSalvage salvage) {
+                    salvage.lostIntervals().forEach(written::add);
+                }
             }
         }
         return written;
@@ -45,12 +50,17 @@ final class UnappliedWrites {
     }
 
     static List<List<Mutation>> listWrites(Entry entry) {
-        return entry.command().length == 0 ? List.of() : listWrites(Command.CODEC.decode(entry.command()));
+        return listWrites(decodeCommand(entry));
+    }
+
+    static @Nullable Command decodeCommand(Entry entry) {
+        return entry.command().length == 0 ? null : Command.CODEC.decode(entry.command());
     }
 
     /** The decision and the finish of a transaction write only what its beginning and its preparation name. */
-    static List<List<Mutation>> listWrites(Command command) {
+    static List<List<Mutation>> listWrites(@Nullable Command command) {
         return switch (command) {
+            case null -> List.of();
             case Command.ApplyWrite apply -> List.of(apply.write().mutations());
             case Command.BeginTransaction begin ->
                 begin.writes().stream().map(Request.Write::mutations).toList();
@@ -67,6 +77,7 @@ final class UnappliedWrites {
                     Command.TrimResults _,
                     Command.TickKeyClock _,
                     Command.RecordOutcomes _,
+                    Command.RecordSalvage _,
                     Command.BeginComparison _ -> List.of();
         };
     }

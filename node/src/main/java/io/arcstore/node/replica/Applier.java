@@ -57,7 +57,7 @@ final class Applier {
     void applyCommitted() {
         while (!isWaiting
                 && isAttached()
-                && !machine.getDamage().isStopped()
+                && machine.canApply()
                 && machine.getAppliedIndex() < replica.getRaft().getLog().getCommitIndex()) {
             if (store.isOverCapacity(getStoreShare())) {
                 isWaiting = true;
@@ -233,7 +233,10 @@ final class Applier {
 
     /** Returns false, having changed nothing, if the entry exceeds the limits of {@code workingSet}. */
     private boolean applyEntry(DecodedEntry decoded, WorkingSet workingSet) {
-
+        if (!machine.admitEntry(decoded.entry(), decoded.command())) {
+            replica.restartApplier();
+            return true;
+        }
         Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet);
         if (outcome != null) {
             machine.getDamage().setNextEntryUnreadable(false);

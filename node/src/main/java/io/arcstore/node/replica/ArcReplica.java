@@ -153,6 +153,12 @@ public final class ArcReplica {
         return machine == null ? Integrity.INTACT : machine.getDamage().getIntegrity();
     }
 
+    /** Returns whether the replica is frozen or has an unlogged salvage. It then proposes no command but that of a salvage. */
+    public boolean isInSalvage() {
+        return machine != null
+                && (machine.getDamage().isFrozen() || machine.getOutcomes().hasUnloggedSalvage());
+    }
+
     /** Takes note that another replica has committed the entry {@code index} of {@code term}. */
     public void observeCommit(long index, long term) {
         raft.observeCommit(index, term);
@@ -179,12 +185,21 @@ public final class ArcReplica {
         proposeEncoded(
                 rootHash,
                 Command.CODEC.encode(command),
-                command instanceof Command.BeginTransaction ? command : null,
+                command instanceof Command.BeginTransaction || command instanceof Command.RecordSalvage
+                        ? command
+                        : null,
                 callback);
     }
 
     /** A caller that holds the mutations until {@code callback} passes {@code decoded}, so that applying does not copy them. */
     public void proposeEncoded(long rootHash, byte[] command, @Nullable Command decoded, Consumer<Outcome> callback) {
+        if (isInSalvage() && !(decoded instanceof Command.RecordSalvage)) {
+            Outcome refusal = new Outcome.Refused(
+                    ErrorCode.UNAVAILABLE, "the leader of arc " + arcId + " awaits its repair", false);
+            // Some callers propose again at once.
+            context.scheduler().schedule(SUSPENSION_RETRY_NANOS, () -> callback.accept(refusal));
+            return;
+        }
         trackLeadership();
         proposals.add(raft.propose(rootHash, command), raft.getTerm(), decoded, callback);
         markDirty();
@@ -384,6 +399,9 @@ public final class ArcReplica {
         }
         if (machine != null) {
             durable.clearLostEntriesIfAdmitted(context.nodeId(), machine.getMembership());
+        }
+        // A salvage also saves the entries that a frozen replica applies, so they are not compacted.
+        if (machine != null && !isInSalvage()) {
             outcomeProposer.proposeOutcomes(machine.getOutcomes());
             proposePlacementOperation(machine);
             raft.compactLog(machine.getAppliedIndex(), false);
@@ -436,7 +454,7 @@ public final class ArcReplica {
         if (!(command instanceof Command.SplitArc split)) {
             return;
         }
-        List<ArcState> childArcs = applied.getState().listNewChildStates();
+        List<ArcState> childArcs = applied.getState().listNewChildStates(split.inheritsOutcomes());
         if (!childArcs.isEmpty()) {
             // A restart must replay the split before anything else, because the child arcs will acknowledge entries.
             raft.persistAfter(raft.getLog().getLastIndex());
@@ -505,9 +523,12 @@ public final class ArcReplica {
                     _ -> isPlacementOperationProposed = false);
         } else if (split != null && split.epoch() > current.getArc().splitEpoch()) {
             isPlacementOperationProposed = true;
+            Command command = new Command.SplitArc(split, raft.getSelf(), /* inheritsOutcomes= */ true);
             propose(
                     Entry.ALL_KEYS,
-                    new Command.SplitArc(split, raft.getSelf()),
+                    context.topology().isEnabled(command)
+                            ? command
+                            : new Command.SplitArc(split, raft.getSelf(), /* inheritsOutcomes= */ false),
                     _ -> isPlacementOperationProposed = false);
         }
     }

@@ -1,5 +1,6 @@
 package io.arcstore.node.state;
 
+import io.arcstore.model.Interval;
 import io.arcstore.protocol.Mutation;
 import java.util.List;
 
@@ -10,6 +11,7 @@ public final class ArcDamage {
     private boolean isFrozen;
     private boolean isRebuilding;
     private boolean isUnrepairable;
+    private List<Interval> unsavedIntervals = List.of();
 
     public Integrity getIntegrity() {
         if (!hasMarks && !isSuspended()) {
@@ -25,12 +27,24 @@ public final class ArcDamage {
 
     /** Returns whether the replica applies no entry, for any cause. */
     public boolean isSuspended() {
-        return isNextEntryUnreadable || isStopped();
+        return isNextEntryUnreadable || isFrozen || isRebuilding;
     }
 
-    /** Returns whether the replica must not even try to apply an entry. */
-    public boolean isStopped() {
-        return isFrozen || isRebuilding;
+    public boolean hasMarks() {
+        return hasMarks;
+    }
+
+    public boolean isFrozen() {
+        return isFrozen;
+    }
+
+    /** Returns what a salvage without this replica has emptied. The replica must save that before its rebuild. */
+    public List<Interval> getUnsavedIntervals() {
+        return unsavedIntervals;
+    }
+
+    public void setUnsavedIntervals(List<Interval> intervals) {
+        unsavedIntervals = intervals;
     }
 
     /** Returns whether the damage is established. A failed read alone may still be followed by a successful one. */

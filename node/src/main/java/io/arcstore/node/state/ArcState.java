@@ -37,7 +37,7 @@ public record ArcState(
     }
 
     /** Returns the first states of the child arcs if the last applied entry has split the arc, or else none. */
-    public List<ArcState> listNewChildStates() {
+    public List<ArcState> listNewChildStates(boolean inheritsOutcomes) {
         return lastSplitChildren.stream()
                 .filter(child -> child.firstIndex() == appliedIndex)
                 .map(child -> new ArcState(
@@ -50,7 +50,7 @@ public record ArcState(
                         evictedKeyIndex,
                         List.of(),
                         transactions,
-                        outcomes == null ? null : outcomes.createChildState(),
+                        outcomes == null ? null : outcomes.createChildState(inheritsOutcomes),
                         keyTickIndexes))
                 .toList();
     }

@@ -162,8 +162,36 @@ public final class ArcStateMachine {
         return changeCount;
     }
 
+    /** Returns whether the next entry belongs to a {@linkplain OutcomeTracker#beginCatchUp catch-up}. */
+    public boolean isCatchingUp() {
+        return outcomes.isCatchUpIndex(appliedIndex + 1);
+    }
+
+    /** Returns whether the replica may try to apply its next entry. */
+    public boolean canApply() {
+        return !damage.isRebuilding() && (!damage.isFrozen() || isCatchingUp());
+    }
+
+    /** Returns whether the next entry may be applied. If that would undo or ignore a salvage, it freezes the replica. */
+    public boolean admitEntry(Entry entry, @Nullable Command command) {
+        if (canApply()
+                && command != null
+                && !outcomes.getReplay().permitsCommand(entry.term(), appliedIndex + 1, command)) {
+            outcomes.endCatchUp();
+            damage.setFrozen(true);
+            if (command instanceof Command.RecordSalvage salvage) {
+                damage.setUnsavedIntervals(salvage.lostIntervals());
+            }
+        }
+        return canApply();
+    }
+
     /** Adds what {@code command} depends on to {@code workingSet}. */
     public void collectDependencies(Command command, WorkingSet workingSet) {
+        if (isCatchingUp()) {
+            // Each entry that reads a document is then evaluated alone, which tolerates marks.
+            return;
+        }
         if (command instanceof ApplyWrite apply) {
             workingSet.require(apply.write().mutations(), arc.extent());
         } else if (command instanceof PrepareTransaction prepare) {
@@ -190,7 +218,8 @@ public final class ArcStateMachine {
      * exceeds the limits of {@code workingSet}.
      */
     public @Nullable Outcome apply(Entry entry, @Nullable Command command, WorkingSet workingSet) {
-        outcomes.endReplayBefore(appliedIndex + 1);
+        outcomes.endReplayAt(appliedIndex + 1, command);
+        workingSet.setToleratingMarks(isCatchingUp());
         Outcome outcome;
         try {
             outcome = switch (command) {
@@ -213,7 +242,7 @@ public final class ArcStateMachine {
                     outcomes.applyRecord(record);
                     yield new Outcome.Completed();
                 }
-                case Command.BeginComparison _ -> new Outcome.Completed();
+                case Command.BeginComparison _, Command.RecordSalvage _ -> new Outcome.Completed();
                 case Command.AdvanceVersion advance -> advanceVersion(advance);
                 case SetFence setFence -> applyFence(setFence.fence());
                 case SplitArc splitArc -> applySplit(splitArc.split(), workingSet);
@@ -230,6 +259,13 @@ public final class ArcStateMachine {
         }
         appliedIndex++;
         appliedTerm = entry.term();
+        if (command instanceof ApplyWrite || command instanceof DecideTransaction) {
+            outcomes.recordWrittenRoot(appliedIndex, entry.key());
+        }
+        if (workingSet.hasMetMark()) {
+            // The cache can hold a marked document whose patch was skipped.
+            invalidateCache();
+        }
         scheduleStore();
         return outcome;
     }
@@ -296,6 +332,7 @@ public final class ArcStateMachine {
 
     /** Freezes or unfreezes the replica, also for later processes once the store is flushed. */
     public void storeFrozen(boolean isFrozen) {
+        outcomes.endCatchUp();
         damage.setFrozen(isFrozen);
         byte[] key = MetadataKind.FROZEN_REPLICA.createKey(arc.id(), 0);
         store.add(

@@ -54,9 +54,16 @@ public sealed interface Command {
     @Tag(11776)
     record TrimResults(int maxCount) implements Command {}
 
-    /** Splits the arc, and makes {@code leader} lead the new arcs. It has no effect while a transaction is open. */
+    /**
+     * Splits the arc, and makes {@code leader} lead the new arcs. It has no effect while a transaction is open.
+     *
+     * @param inheritsOutcomes whether the new arcs log the unlogged outcomes too; false before the finalization of format version 6
+     */
     @Tag(44540)
-    record SplitArc(Split split, Voter leader) implements Command {}
+    record SplitArc(
+            Split split,
+            Voter leader,
+            @OptionalField(1) @Since(6) boolean inheritsOutcomes) implements Command {}
 
     /** On the coordinator arc: opens one transaction for those of the cross-arc {@code writes} of one root that have no result. */
     @Tag(61968)
@@ -103,4 +110,9 @@ public sealed interface Command {
     @Tag(1301)
     @Since(5)
     record RecordOutcomes(List<EntryOutcome> outcomes) implements Command {}
+
+    /** Makes a salvage take effect. A replica whose state does not come from it stops before this entry; see {@link SalvageReplay}. */
+    @Tag(1302)
+    @Since(6)
+    record RecordSalvage(long salvageId, List<Interval> lostIntervals) implements Command {}
 }

@@ -151,7 +151,7 @@ final class TransactionRules {
                 new Prepared(
                         prepare.id(),
                         prepareResult,
-                        choosePreparedForm(prepare.writes(), evaluation.effects()),
+                        choosePreparedForm(prepare.writes(), evaluation.effects(), workingSet.hasMetMark()),
                         prepare.keys()),
                 transactions.lastFinished());
         return new Outcome.Voted(prepareResult);
@@ -229,8 +229,9 @@ final class TransactionRules {
      * Returns what a participant keeps until it finishes. Small patches of many participants could otherwise fill the heap with
      * their results. The root is locked meanwhile, so a second evaluation has the same effects.
      */
-    private List<List<Mutation>> choosePreparedForm(List<List<Mutation>> writes, List<List<Mutation>> effects) {
-        if (machine.getOutcomes().isReplaying()) {
+    private List<List<Mutation>> choosePreparedForm(
+            List<List<Mutation>> writes, List<List<Mutation>> effects, boolean hasMetMark) {
+        if (machine.getOutcomes().isReplaying() || hasMetMark) {
             // The decision may rest on a vote from before the loss, and so commit writes that have failed now.
             return writes.stream()
                     .map(mutations -> mutations.stream()

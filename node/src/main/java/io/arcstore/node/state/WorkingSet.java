@@ -1,5 +1,7 @@
 package io.arcstore.node.state;
 
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
@@ -55,6 +57,8 @@ public final class WorkingSet {
     private long jsonBytes;
     private long readBytes;
     private long mergedBytes;
+    private boolean isToleratingMarks;
+    private boolean hasMetMark;
     private @Nullable DeferredWrites deferredWrites;
     private @Nullable Evaluation offLoopEvaluation;
 
@@ -139,7 +143,7 @@ public final class WorkingSet {
                 deferred.writes().stream().flatMap(List::stream).map(Mutation::position),
                 view -> offLoopEvaluation = deferred.evaluation()
                         .apply(new MutationEvaluator(
-                                position -> Document.of(view.findDocument(keyspace.keyPrefix(), position)),
+                                position -> readDocument(view, keyspace.keyPrefix(), position),
                                 _ -> true,
                                 deferred.lostIntervals())),
                 callback);
@@ -180,6 +184,15 @@ public final class WorkingSet {
         return lastPosition;
     }
 
+    /** Makes a mutation that reads a marked document in {@link #evaluateOffLoop} fail with OUTCOME_UNKNOWN, instead of the evaluation. */
+    void setToleratingMarks(boolean isTolerating) {
+        isToleratingMarks = isTolerating;
+    }
+
+    boolean hasMetMark() {
+        return hasMetMark;
+    }
+
     void onPut(StoredDocument document) {
         if (!documents.isEmpty()) {
             documents.replace(document.position(), Document.of(document));
@@ -198,6 +211,19 @@ public final class WorkingSet {
             throw new DocumentNotLoadedException();
         }
         return document;
+    }
+
+    /** Damage without a mark is never tolerated, because the document may turn out readable after its patch was skipped. */
+    private Document readDocument(StoreView view, int keyPrefix, Position position) {
+        try {
+            return Document.of(view.findDocument(keyPrefix, position));
+        } catch (DamagedDataException damage) {
+            if (!isToleratingMarks || view.findDamagedInterval(keyPrefix, Interval.ofDocument(position)) == null) {
+                throw damage;
+            }
+            hasMetMark = true;
+            throw new ArcstoreException(ErrorCode.OUTCOME_UNKNOWN, "is in a damaged key range");
+        }
     }
 
     private boolean chargeMerge(int byteCount) {

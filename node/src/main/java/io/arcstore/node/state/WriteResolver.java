@@ -49,11 +49,14 @@ public final class WriteResolver {
             return null;
         }
         Extent extent = machine.getArc().extent();
+        OutcomeTracker outcomes = machine.getOutcomes();
         WorkingSet workingSet = new WorkingSet();
         workingSet.require(write.mutations(), extent);
         if (workingSet.getPositions().isEmpty()
                 || log.findLastAffecting(write.root().getRootHash(), machine.getAppliedIndex(), MAX_SCANNED_ENTRIES)
                         != 0
+                || !outcomes.isLoggedThrough(
+                        outcomes.getLastUnloggedWriteIndex(write.root().getRootHash()))
                 || machine.screenWrite(write) != null
                 || !workingSet.loadFromCache(store, machine.getKeyspace())
                 || workingSet.getJsonBytes() > MAX_LOADED_BYTES) {

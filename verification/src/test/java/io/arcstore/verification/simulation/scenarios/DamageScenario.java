@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** The base of scripts that damage a root with a profile and nine orders. */
-abstract class DamageScenario extends Scenario {
+abstract class DamageScenario extends OutcomeScenario {
     static final int ORDER_COUNT = 9;
 
     @BeforeEach

@@ -15,6 +15,7 @@ import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
@@ -149,11 +150,17 @@ class DamageTest extends DamageScenario {
     void otherOwnersStayFrozenAcrossARestartUntilTheyHaveTheSalvagedReplica() {
         OWNERS.forEach(nodeId -> damageOrders(nodeId, 20, 30));
         MessageHold chunks = holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
+        MessageHold appends = holdMessagesTo("n2", RaftMessage.Append.class);
         acceptLoss("n1");
         long frozenIndex = inspector.findReplica("n2", ARC_ID).findMachine().getAppliedIndex();
 
         cluster.getNode("n2").kill();
         cluster.getNode("n2").start();
+        cluster.runFor(SECOND);
+        assertThat(inspector.findReplica("n2", ARC_ID).isInSalvage())
+                .as("whether n2 is frozen before the entry of the salvage")
+                .isTrue();
+        appends.release();
         client.put(PROFILE, NEW_VALUE).awaitValue();
         cluster.runFor(2 * SECOND);
 
@@ -335,13 +342,17 @@ class DamageTest extends DamageScenario {
         assertThat(client.awaitJson(getOrder(1))).isEqualTo("{\"value\":1,\"patched\":true}");
     }
 
+    /** Without logged outcomes, the suspended owners cannot catch up. */
     @Test
     void salvageTakesNoDocumentThatItsSourceHasYetToOverwrite() {
+        disableOutcomeLogging();
+        awaitLeader(ARC_ID, "n1");
         damageOrders("n2", 0, 1);
         damageOrders("n3", 1, 2);
         MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
         patchOrders(0, 1, 2).awaitValue();
         cluster.runFor(2 * SECOND);
+        finalizeUpgradeOnOwners();
         damageOrders("n1", 2, 4);
         repairCalls.release();
 
@@ -453,8 +464,12 @@ class DamageTest extends DamageScenario {
         damageOrders("n2", 7, 8);
         patchOrders(0, 1, 2).awaitValue();
         splitBefore(getOrder(5));
+        // n3 cannot catch up to an entry that it lacks.
+        MessageHold appends = holdMessagesTo("n3", RaftMessage.Append.class);
+        client.put(BILLING, NEW_VALUE).awaitValue();
         repairCalls.release();
         cluster.waitUntil("n3 has skipped the split", () -> getCounter("n3", "snapshots_installed") > 0);
+        appends.release();
 
         acceptLoss("n1");
 

@@ -85,7 +85,7 @@ class LogLossTest extends Scenario {
         cluster.awaitHealthy();
 
         // The client repeats the lost write, so a later entry can hold it too.
-        assertThat(listSavedValues("n1").stream()
+        assertThat(listSavedValues("n1", name -> !name.startsWith("superseded")).stream()
                         .filter(value -> !value.equals(lostValue))
                         .toList())
                 .isEqualTo(List.of(NEW_VALUE));

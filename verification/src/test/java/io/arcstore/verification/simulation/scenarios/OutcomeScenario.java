@@ -7,6 +7,7 @@ import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.wire.Codec;
@@ -41,6 +42,28 @@ abstract class OutcomeScenario extends Scenario {
         checker.awaitIdle();
         OWNERS.forEach(nodeId -> getDisk(nodeId).getStore().flush(() -> {}));
         cluster.runFor(SECOND);
+    }
+
+    /** Gives the arc the state that it has in an upgrade that is not finalized. */
+    final void disableOutcomeLogging() {
+        flushStores();
+        ArcState state = inspector.findReplica("n1", ARC_ID).findMachine().getState();
+        ArcState withoutOutcomes = new ArcState(
+                state.arc(),
+                state.membership(),
+                state.appliedIndex(),
+                state.appliedTerm(),
+                state.lastVersion(),
+                state.evictedIndex(),
+                state.evictedKeyIndex(),
+                state.lastSplitChildren(),
+                state.transactions(),
+                /* outcomes= */ null,
+                state.keyTickIndexes());
+        putMetadataOnOwners(
+                MetadataKind.ARC_STATE.createKey(ARC_ID, 0),
+                Codec.of(ArcState.class).encode(withoutOutcomes));
+        restartOwnersBeforeFinalization();
     }
 
     /** Restarts the owners with a topology from before the last step of a finalization. */

@@ -192,11 +192,11 @@ enum PlantedBug implements Runnable {
             case DROP_LOG_IN_REBUILD -> "LogPosition";
             case SALVAGE_OLDER_REPLICA -> "the next version";
             case ACKNOWLEDGE_UNLOGGED_OUTCOME -> "expected: OUTCOME_UNKNOWN";
-            case SALVAGE_WITH_OUTDATED_LOG -> "users/1/profile";
+            case SALVAGE_WITH_OUTDATED_LOG -> "no result from arc 1";
             case SALVAGE_OVERWRITTEN_DOCUMENT -> "expected: null";
             case SALVAGE_ONLY_FIRST_REPLY -> "expected: 0L";
             case SALVAGE_WITHOUT_UNREACHABLE_OWNER -> "expected: UNAVAILABLE";
-            case SALVAGE_WITHOUT_FREEZING -> "the applied index of n2";
+            case SALVAGE_WITHOUT_FREEZING -> "whether n2 is frozen";
             case SALVAGE_WITHOUT_SAVING, DROP_DISCONNECTED_WRITES -> "but was: \\[]";
             case REEVALUATE_DECIDED_WRITE -> "out of bounds|OutOfBounds";
             case DELETE_BY_STALE_TOPOLOGY -> "the deleted replicas|has lost the acknowledged entry";

@@ -6,18 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
-import io.arcstore.node.store.MetadataKind;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ScrubRequest;
-import io.arcstore.protocol.wire.Codec;
+import io.arcstore.raft.RaftMessage;
+import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -257,6 +260,50 @@ class ReplayAfterLossTest extends OutcomeScenario {
         assertThat(listSavedValues("n1")).filteredOn(NEW_VALUE::equals).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false})
+    void readWaitsForTheLoggedOutcomeOfAWriteToItsRoot(boolean isCrossArc) {
+        if (isCrossArc) {
+            splitBefore(PROFILE);
+        }
+        MessageHold outcomes = holdMessages(OutcomeScenario::hasOutcomes);
+        write(checkOfLostOrder, Mutation.put(BILLING, NEW_VALUE));
+        awaitHeldMessage(outcomes);
+        SimulatedClient reader = cluster.createClient();
+
+        Reply<Page> read = reader.read(List.of(SubringQuery.ofDescendants(ROOT, 1, 100, false)));
+
+        assertThat(awaitErrorCode(read)).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(reader.awaitJson(findOtherRootOfArc() + "/profile")).isNull();
+        outcomes.release();
+        assertNewValues(BILLING);
+    }
+
+    /** The split follows the batch in the log, and precedes its outcome, which no follower of the parent arc receives. */
+    @Test
+    void batchWhoseResultOnlyAChildArcHasSentKeepsItsEffects() {
+        client.setTimeout(20 * SECOND);
+        holdMessages(envelope ->
+                OTHER_NODES.contains(envelope.receiverId()) && envelope.carries(PeerMessage.SnapshotChunk.class));
+        DiskImage diskWithoutOutcome = cluster.getNode("n1").copyDisk();
+        MessageHold outcomes = holdMessages(OutcomeScenario::hasOutcomes);
+        MessageHold acknowledgements = holdMessagesTo("n1", RaftMessage.AppendAccepted.class);
+        Reply<Long> batch = write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE));
+        awaitHeldMessage(acknowledgements);
+        operator.requestRangeSplit(ORDERS).awaitValue();
+        cluster.runFor(SECOND / 10);
+        acknowledgements.release();
+        batch.awaitValue();
+        restartNodes(List.of("n1"), () -> cluster.getNode("n1").restoreDisk(diskWithoutOutcome));
+        crashAndDamageOwners();
+        outcomes.release();
+        cluster.runFor(3 * SECOND);
+
+        acceptLoss("n2");
+
+        assertNewValues(PROFILE);
+    }
+
     @Test
     void unconditionalWritesAndSinglePatchesLogNoOutcome() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
@@ -281,7 +328,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
 
         client.delete(PROFILE).awaitValue();
         assertThat(getCounter("n1", "undecidable_writes")).isEqualTo(2);
-        assertThat(listSavedValues("n1", _ -> true)).contains(NEW_VALUE);
+        assertThat(listSavedValues("n1")).contains(NEW_VALUE);
     }
 
     @Test
@@ -329,26 +376,12 @@ class ReplayAfterLossTest extends OutcomeScenario {
                 .isEqualTo(cluster.getTopology().getPlacement(ARC_ID).arc().extent());
     }
 
-    /** Gives the arc the state that it has in an upgrade that is not finalized. */
-    private void disableOutcomeLogging() {
-        flushStores();
-        ArcState state = inspector.findReplica("n1", ARC_ID).findMachine().getState();
-        ArcState withoutOutcomes = new ArcState(
-                state.arc(),
-                state.membership(),
-                state.appliedIndex(),
-                state.appliedTerm(),
-                state.lastVersion(),
-                state.evictedIndex(),
-                state.evictedKeyIndex(),
-                state.lastSplitChildren(),
-                state.transactions(),
-                /* outcomes= */ null,
-                state.keyTickIndexes());
-        putMetadataOnOwners(
-                MetadataKind.ARC_STATE.createKey(ARC_ID, 0),
-                Codec.of(ArcState.class).encode(withoutOutcomes));
-        restartOwnersBeforeFinalization();
+    private String findOtherRootOfArc() {
+        return IntStream.iterate(2, userId -> userId + 1)
+                .mapToObj(userId -> "users/" + userId)
+                .filter(root -> inspector.getArc(root).id() == ARC_ID)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void crashOwnersAndAcceptLoss() {

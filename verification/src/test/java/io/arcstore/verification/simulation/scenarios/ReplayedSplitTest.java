@@ -56,6 +56,7 @@ class ReplayedSplitTest extends Scenario {
 
     @Test
     void parentThatMustSkipItsSplitsSavesTheWritesOfTheChildArcs() {
+        preventCatchUp();
         restartWithDamage(getBill(1));
         awaitRebuild();
 
@@ -68,6 +69,7 @@ class ReplayedSplitTest extends Scenario {
     @Test
     void parentThatMustSkipItsSplitsKeepsTheLogsOfTheChildArcs() {
         LogPosition acknowledgedEnd = getChildLogEnd();
+        preventCatchUp();
         restartWithDamage(getBill(1));
         awaitRebuild();
         assertThat(getChildLogEnd()).isEqualTo(acknowledgedEnd);
@@ -84,6 +86,7 @@ class ReplayedSplitTest extends Scenario {
     void suspendedParentThatMovesAwayKeepsTheLogsOfTheChildArcs() {
         LogPosition acknowledgedEnd = getChildLogEnd();
         holdMessagesTo("n3", PeerMessage.SnapshotChunk.class);
+        preventCatchUp();
         restartWithDamage(getBill(1));
 
         moveArc(ARC_ID, List.of("n1", "n2", "n4"));
@@ -101,6 +104,12 @@ class ReplayedSplitTest extends Scenario {
                 .orElseThrow()
                 .getLog()
                 .getEnd();
+    }
+
+    /** n3 cannot catch up to an entry that it lacks. */
+    private void preventCatchUp() {
+        holdMessages(envelope -> envelope.receiverId().equals("n3") && hasEntry(envelope, _ -> true));
+        client.put(ROOT, OLD_VALUE).awaitValue();
     }
 
     private void restartWithDamage(String coordinate) {

@@ -249,9 +249,9 @@ abstract class Scenario {
         cluster.runFor(2 * SECOND);
     }
 
-    /** Returns the documents that overrides have saved on {@code nodeId}, without the superseded ones. */
+    /** Returns the documents that overrides have saved on {@code nodeId}. */
     final List<String> listSavedValues(String nodeId) {
-        return listSavedValues(nodeId, name -> !name.startsWith("superseded"));
+        return listSavedValues(nodeId, _ -> true);
     }
 
     final List<String> listSavedValues(String nodeId, Predicate<String> nameFilter) {

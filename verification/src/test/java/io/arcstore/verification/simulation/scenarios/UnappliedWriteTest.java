@@ -31,25 +31,28 @@ class UnappliedWriteTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isNull();
     }
 
-    /** The batch patches too many documents to be resolved, and only the follower has cached them. */
+    /** The put follows a batch of another root. That patches too many documents to be resolved, and only the follower has cached them. */
     @Test
     void leaderWaitsForTheWriteThatAFollowerHasServed() {
-        List<String> coordinates = List.of(PROFILE, BILLING, ORDERS);
+        roots.add("users/2");
+        List<String> coordinates = List.of("users/2/profile", "users/2/billing", "users/2/orders");
         SimulatedClient leaderClient = createClientOf("n1");
         SimulatedClient followerClient = createClientOf("n2");
         for (String coordinate : coordinates) {
             client.put(coordinate, OLD_VALUE).awaitValue();
             followerClient.awaitJson(coordinate);
         }
+        client.put(PROFILE, OLD_VALUE).awaitValue();
         leaderClient.awaitJson(PROFILE);
         cluster.runFor(SECOND);
 
         enableUntilHealed(isSlow -> getDisk("n1").setAddedLatency(isSlow ? 400 * MILLISECOND : 0));
-        Reply<Long> batch = client.write(coordinates.stream()
+        client.write(coordinates.stream()
                 .map(coordinate -> Mutation.patch(coordinate, NEW_VALUE))
                 .toList());
-        cluster.waitUntil("n2 serves the batch", () -> NEW_VALUE.equals(followerClient.awaitJson(PROFILE)));
-        assertThat(batch.isDone()).as("whether n1 has applied the batch").isFalse();
+        Reply<Long> put = client.put(PROFILE, NEW_VALUE);
+        cluster.waitUntil("n2 serves the put", () -> NEW_VALUE.equals(followerClient.awaitJson(PROFILE)));
+        assertThat(put.isDone()).as("whether n1 has applied the put").isFalse();
 
         assertThat(leaderClient.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
