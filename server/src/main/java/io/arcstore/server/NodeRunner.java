@@ -10,12 +10,15 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a node until it is stopped or fails. If its stores cannot contain some damage, they are quarantined once and it restarts empty. */
+/** Runs a node until it is stopped or fails. If its stores cannot contain some damage, they are quarantined and it restarts empty. */
 public final class NodeRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeRunner.class);
 
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
     private NodeConfiguration configuration;
+
+    /** Stores that are corrupt as soon as they are created would be quarantined without end. */
+    private boolean isStartingEmpty;
 
     public NodeRunner(NodeConfiguration configuration) {
         this.configuration = configuration;
@@ -25,19 +28,10 @@ public final class NodeRunner {
     public void runNode() throws IOException {
         try (DataDirectory directory = DataDirectory.open(
                 configuration.dataDirectory(), configuration.member().id())) {
-            try {
-                runServer(directory);
-            } catch (CorruptDataException | CompletionException failure) {
-                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-                if (!(cause instanceof CorruptDataException)) {
-                    throw failure;
-                }
-                LOGGER.error(
-                        "Corrupt data: {}. The stores were moved to {}, and the node restarts empty to be rebuilt by its peers."
-                                + " Check the disk. That directory may hold the only copy of documents: delete it only after 'arcstore status' shows every arc available and no backlog.",
-                        cause.getMessage(),
-                        directory.quarantine());
-                runServer(directory);
+            while (!runUnlessCorrupt(directory)) {
+                LOGGER.info(
+                        "Node {} restarts with empty stores",
+                        configuration.member().id());
             }
         }
         LOGGER.info("Node {} has stopped", configuration.member().id());
@@ -46,6 +40,26 @@ public final class NodeRunner {
     /** Makes the node hand over its leaderships and close its stores. Any thread may call it. */
     public void requestStop() {
         stopRequest.complete(true);
+    }
+
+    /** Returns false after it has quarantined the stores. */
+    private boolean runUnlessCorrupt(DataDirectory directory) throws IOException {
+        try {
+            runServer(directory);
+            return true;
+        } catch (CorruptDataException | CompletionException failure) {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            if (!(cause instanceof CorruptDataException) || isStartingEmpty) {
+                throw failure;
+            }
+            LOGGER.error(
+                    "Corrupt data: {}. The stores were moved to {}, and the node restarts empty to be rebuilt by its peers."
+                            + " Check the disk. That directory may hold the only copy of documents: delete it only after 'arcstore status' shows every arc available and no backlog.",
+                    cause.getMessage(),
+                    directory.quarantine());
+            isStartingEmpty = true;
+            return false;
+        }
     }
 
     private void runServer(DataDirectory directory) throws IOException {
@@ -67,6 +81,7 @@ public final class NodeRunner {
     private void runServerOnce(DataDirectory directory) throws IOException {
         try (NodeServer server = new NodeServer(configuration)) {
             server.start(directory);
+            isStartingEmpty = false;
             LOGGER.info(
                     "Node {} serves {} at {} with {} MiB of heap",
                     directory.getNodeId(),

@@ -56,6 +56,16 @@ final class NodeServer implements AutoCloseable {
 
     /** Recovers from {@code directory} and starts listening. A failure of the node is a {@link CompletionException}. */
     void start(DataDirectory directory) throws IOException {
+        // The recovery replaces the watermark, so every refusal must precede it.
+        try (var _ = NodeNetwork.reserveAddress(configuration.listenAddress())) {
+            recoverStores(directory);
+        }
+        network.listen(configuration.listenAddress());
+        loop.execute(() -> joiner.start(getNode(), quarantines.isEmpty()));
+        loop.execute(this::stopIfRemoved);
+    }
+
+    private void recoverStores(DataDirectory directory) throws IOException {
         PrivateFiles.restrictTree(directory.getPath());
         quarantines = directory.listQuarantines();
         DataDirectory.Stores stores = directory.openStores(
@@ -72,9 +82,6 @@ final class NodeServer implements AutoCloseable {
         CompletableFuture<Node> recovery = new CompletableFuture<>();
         loop.execute(() -> recovery.complete(recoverNode(ports)));
         CompletableFuture.anyOf(termination, recovery).join();
-        network.listen(configuration.listenAddress());
-        loop.execute(() -> joiner.start(getNode(), quarantines.isEmpty()));
-        loop.execute(this::stopIfRemoved);
     }
 
     /** Hands over the leaderships, which ends {@link #awaitTermination}. Any thread may call it. */
@@ -114,6 +121,7 @@ final class NodeServer implements AutoCloseable {
         network.attachNode(node);
         node.start();
         node.addTopologyListener(() -> loop.defer(this::stopIfRemoved));
+
         Topology topology = node.getTopology();
         if (topology != null) {
             joiner.checkIdentity(topology);

@@ -37,13 +37,7 @@ public final class TestNode {
 
     public TestNode(Member member, Path dataDirectory, List<String> seeds, String rootToken) {
         address = member.address();
-        runner = new NodeRunner(new NodeConfiguration(
-                member,
-                Addresses.resolveAddress(address),
-                dataDirectory,
-                seeds,
-                new NodeCredentials(List.of(rootToken), null),
-                256 << 20));
+        runner = createRunner(member, dataDirectory, seeds);
         termination = new FutureTask<>(() -> {
             runner.runNode();
             return true;
@@ -53,6 +47,16 @@ public final class TestNode {
                 .withReadTimeout(TIMEOUT)
                 .withWriteTimeout(TIMEOUT));
         waitUntil(() -> sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus);
+    }
+
+    static NodeRunner createRunner(Member member, Path dataDirectory, List<String> seeds) {
+        return new NodeRunner(new NodeConfiguration(
+                member,
+                Addresses.resolveAddress(member.address()),
+                dataDirectory,
+                seeds,
+                new NodeCredentials(List.of(TOKEN), null),
+                256 << 20));
     }
 
     public static String findFreeAddress() throws IOException {

@@ -27,8 +27,11 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -105,6 +108,20 @@ public final class NodeNetwork {
         runTick();
     }
 
+    /** Binds {@code address} without listening, so that connections are refused and no other process can take it. */
+    public static Closeable reserveAddress(InetSocketAddress address) throws IOException {
+        SocketChannel channel = SocketChannel.open();
+        try {
+            // With the option, connections in TIME_WAIT are no conflict. Without it, the binding is exclusive.
+            return channel.setOption(StandardSocketOptions.SO_REUSEADDR, true)
+                    .bind(address)
+                    .setOption(StandardSocketOptions.SO_REUSEADDR, false);
+        } catch (IOException failure) {
+            channel.close();
+            throw createListenFailure(address, failure);
+        }
+    }
+
     /** Starts accepting connections, and returns the bound address. It blocks, so it is not called on the loop. */
     public InetSocketAddress listen(InetSocketAddress address) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
@@ -128,12 +145,14 @@ public final class NodeNetwork {
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            throw new IOException(
-                    "cannot listen on " + NetUtil.toSocketAddressString(address) + ": "
-                            + bound.cause().getMessage(),
-                    bound.cause());
+            throw createListenFailure(address, bound.cause());
         }
         return (InetSocketAddress) bound.channel().localAddress();
+    }
+
+    private static IOException createListenFailure(InetSocketAddress address, Throwable cause) {
+        return new IOException(
+                "cannot listen on " + NetUtil.toSocketAddressString(address) + ": " + cause.getMessage(), cause);
     }
 
     private NodeEndpoint getNode() {

@@ -1,0 +1,110 @@
+package io.arcstore.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arcstore.client.Addresses;
+import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.Member;
+import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.storage.common.DurableFiles;
+import io.arcstore.storage.log.SharedMemoryFile;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 90, unit = TimeUnit.SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NodeRunnerTest {
+    private final String clusterId = UUID.randomUUID().toString();
+    private final Path watermarkFile = new SharedMemoryFile(Path.of("/dev/shm"), "n1").getFile(clusterId);
+
+    @TempDir
+    Path directory;
+
+    private Member member;
+
+    @BeforeEach
+    void createStoppedNode() throws Exception {
+        member = createMember();
+        TestNode node = new TestNode(member, directory, List.of());
+        createCluster(node);
+        node.stopNode();
+    }
+
+    @AfterEach
+    void deleteWatermark() throws IOException {
+        Files.deleteIfExists(watermarkFile);
+    }
+
+    @Test
+    void startThatIsRefusedForItsPortChangesNeitherTheWatermarkNorTheLog() throws IOException {
+        try (ServerSocket otherProgram = new ServerSocket()) {
+            otherProgram.bind(Addresses.resolveAddress(member.address()));
+
+            assertRefusalChangesNothing(member, "cannot listen on");
+        }
+    }
+
+    @Test
+    @ExpectedFailure("does not have expected binary content")
+    void startThatIsRefusedForItsAddressChangesNeitherTheWatermarkNorTheLog() throws IOException {
+        assertRefusalChangesNothing(createMember(), "belongs to the member at " + member.address());
+    }
+
+    @Test
+    void nodeRestartsEmptyAfterASecondLossOfItsStore(@TempDir Path removed) throws Exception {
+        Path documents = directory.resolve("stores/documents");
+        Files.move(documents, removed.resolve("documents"));
+        TestNode node = new TestNode(member, directory, List.of());
+        Files.move(DurableFiles.listFiles(directory, "quarantine-*").getFirst(), removed.resolve("quarantine"));
+        deleteWatermark();
+        createCluster(node);
+
+        for (Path table : DurableFiles.listFiles(documents, "*.sst")) {
+            Files.write(table, new byte[0]);
+            for (Path copy : DurableFiles.listFiles(documents.resolve("copies"), table.getFileName() + "*")) {
+                Files.write(copy, new byte[0]);
+            }
+        }
+        assertThat(node.sendRequest(new ScrubRequest.VerifyFiles())).isInstanceOf(Response.ErrorResponse.class);
+
+        TestNode.waitUntil(() -> node.sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus);
+        node.stopNode();
+        assertThat(DurableFiles.listFiles(directory, "quarantine-*")).hasSize(1);
+    }
+
+    private void createCluster(TestNode node) {
+        node.sendRequest(new Request.Initialize(InitialPlacement.create(
+                        clusterId, ClusterSettings.DEFAULT.withReplicationFactor(1), List.of(member))))
+                .requireType(Response.Done.class);
+        node.getClient().put("users/1", new byte[] {'1'});
+    }
+
+    private void assertRefusalChangesNothing(Member refusedMember, String expectedMessage) throws IOException {
+        byte[] watermark = Files.readAllBytes(watermarkFile);
+        List<Path> logFiles = DurableFiles.listFiles(directory.resolve("stores/log"), "*");
+
+        assertThatThrownBy(TestNode.createRunner(refusedMember, directory, List.of())::runNode)
+                .hasMessageContaining(expectedMessage);
+
+        assertThat(watermarkFile).hasBinaryContent(watermark);
+        assertThat(DurableFiles.listFiles(directory.resolve("stores/log"), "*")).hasSameElementsAs(logFiles);
+    }
+
+    private static Member createMember() throws IOException {
+        return new Member("n1", TestNode.findFreeAddress(), "z1", "n1", 1, false);
+    }
+}
