@@ -156,7 +156,8 @@ public final class SegmentFiles {
      * unwritten. So the segment is replaced by a copy; see journal/failed-sync.md.
      */
     private long finishLastSegment(SegmentReader reader, long endOffset, ReplayListener listener) throws IOException {
-        if (reader.isEndUnreadable(endOffset)) {
+        if (reader.isEndUnreadable(endOffset)
+                || endOffset < new DurableEndFile(directory, disk).readOffset(reader.header.salt())) {
             listener.onRecordsLost(reader.describeDamage(endOffset));
             // With an end that this segment does not reach, every later replay reports the loss too.
             return endOffset + SegmentFormat.BLOCK_BYTES;

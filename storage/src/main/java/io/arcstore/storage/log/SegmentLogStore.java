@@ -52,6 +52,9 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     /** After this time without a group, the commit block of the last one is synced. */
     private static final long COMMIT_BLOCK_SYNC_MILLIS = 100;
 
+    /** Under load, the {@link DurableEndFile} is synced at one in this many checks for idleness. */
+    private static final int IDLE_CHECKS_PER_END_SYNC = 10;
+
     private final Path directory;
     private final long segmentBytes;
     private final CallbackDispatcher dispatcher;
@@ -66,12 +69,14 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
 
     // Owned by the writer thread after the replay.
     private final SegmentFiles files;
+    private final DurableEndFile durableEnd;
     private final BatchPacer pacer =
             new BatchPacer(MAX_SYNC_INTERVAL_NANOS, 0, RECORDS_PER_SECOND_AT_MAX_INTERVAL, System.nanoTime());
     private final Map<Long, Marker> markers = new HashMap<>();
     private final AtomicLong writtenBytes = new AtomicLong();
     private @Nullable SegmentWriter segment;
     private boolean isIdleCheckScheduled;
+    private int busyCheckCount;
 
     private record Group(List<ByteBuf> records, List<Runnable> callbacks) {}
 
@@ -91,6 +96,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         this.disk = disk;
         files = new SegmentFiles(
                 directory, disk, channelOpener, file -> deleter.submitTask(() -> Files.deleteIfExists(file)));
+        durableEnd = new DurableEndFile(directory, disk);
         writer = new WorkerPool("arcstore-log", 1, dispatcher);
     }
 
@@ -117,6 +123,8 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         try {
             writtenBytes.set(files.sumLiveBytes());
             segment = files.createSegment(files.replaySegments(listener));
+            // This allocates the file while the disk has room.
+            durableEnd.writeOffset(segment.getSalt(), segment.getEndOffset());
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -215,9 +223,11 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         writer.close();
         deleter.close();
         files.closeReaders();
-        try (SegmentWriter lastSegment = segment) {
+        try (SegmentWriter lastSegment = segment;
+                durableEnd) {
             if (isHealthy && lastSegment != null) {
                 lastSegment.syncCommitBlock();
+                durableEnd.syncFile();
             }
         }
     }
@@ -232,6 +242,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             current.commitGroup(group.records().stream()
                     .map(record -> ByteBufUtil.getBytes(record, 0, record.readableBytes(), false))
                     .toList());
+            durableEnd.writeOffset(current.getSalt(), current.getEndOffset());
             writtenBytes.addAndGet(current.getEndOffset() - startOffset);
         }
         dispatcher.dispatchCallback(() -> group.callbacks().forEach(Runnable::run));
@@ -264,7 +275,11 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
         if (writtenBytes.get() == expectedBytes) {
             isIdleCheckScheduled = false;
             getSegment().syncCommitBlock();
+            durableEnd.syncFile();
         } else {
+            if (++busyCheckCount % IDLE_CHECKS_PER_END_SYNC == 0) {
+                durableEnd.syncFile();
+            }
             scheduleIdleCheck();
         }
     }

@@ -30,6 +30,7 @@ final class SegmentWriter implements AutoCloseable {
 
     private final FileChannel channel;
     private final DataDisk disk;
+    private final long salt;
     private final SegmentFormat format;
     private final ByteBuffer buffer;
     private final ByteBuffer dataBlock = ByteBuffer.allocate(BLOCK_BYTES).position(PAYLOAD_OFFSET);
@@ -43,6 +44,7 @@ final class SegmentWriter implements AutoCloseable {
     SegmentWriter(FileChannel channel, DataDisk disk, SegmentHeader header, ByteBuffer buffer) throws IOException {
         this.channel = channel;
         this.disk = disk;
+        this.salt = header.salt();
         this.format = new SegmentFormat(header.salt());
         this.buffer = buffer.clear();
         fileBytes = channel.size();
@@ -57,6 +59,10 @@ final class SegmentWriter implements AutoCloseable {
     /** Returns a buffer that successive writers can share. */
     static ByteBuffer allocateBuffer() {
         return ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+    }
+
+    long getSalt() {
+        return salt;
     }
 
     long getEndOffset() {

@@ -108,6 +108,19 @@ class SegmentLogStoreTest extends LogStoreContract {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 2, 3})
+    void erasedEndOfTheLogIsReportedAtEveryRestart(int firstLostIndex) throws IOException {
+        List<String> expected = replaceByLoss(writeOneGroupPerRecord(4), firstLostIndex, 4);
+        crashLog();
+        Path segment = listSegments().getFirst();
+        int offset = (2 + firstLostIndex) * BLOCK_BYTES;
+        TestFiles.writeZeros(segment, offset, (int) Files.size(segment) - offset);
+
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void truncatedSegmentIsReported(int segmentIndex) throws IOException {
         List<String> records = writeOneGroupPerRecord(12);
@@ -163,11 +176,13 @@ class SegmentLogStoreTest extends LogStoreContract {
     private String crashDuringSync() throws IOException {
         Path segment = listSegments().getLast();
         byte[] content = Files.readAllBytes(segment);
+        byte[] durableEnd = Files.readAllBytes(directory.resolve(DurableEndFile.NAME));
         appendDurably(List.of("unsynced"));
         int endOffset = (int) log.getWrittenBytes() + SegmentFormat.HEADER_BLOCKS * BLOCK_BYTES;
         crashLog();
         System.arraycopy(Files.readAllBytes(segment), 0, content, 0, endOffset);
         Files.write(segment, content);
+        Files.write(directory.resolve(DurableEndFile.NAME), durableEnd);
         return "unsynced";
     }
 
@@ -318,6 +333,7 @@ class SegmentLogStoreTest extends LogStoreContract {
     }
 
     private static void eraseCommitBlock(Path segment, int blockIndex) throws IOException {
+        Files.delete(segment.resolveSibling(DurableEndFile.NAME));
         TestFiles.writeZeros(segment, SegmentFormat.getOffset(blockIndex), BLOCK_BYTES);
         TestFiles.writeZeros(segment, SegmentFormat.getOffset(SegmentFormat.getParityIndex(blockIndex)), BLOCK_BYTES);
     }

@@ -1,0 +1,77 @@
+package io.arcstore.storage.log;
+
+import io.arcstore.storage.space.DataDisk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An offset up to which the last segment was synced. Without this file, damage that erases the end of that segment looks as if those
+ * groups had never been written. It is only a lower bound, so an outdated, torn or missing file is harmless.
+ */
+final class DurableEndFile implements AutoCloseable {
+    static final String NAME = "durable-end";
+
+    private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
+
+    private final Path file;
+    private final DataDisk disk;
+
+    /** A whole block can be written over a bad sector. */
+    private final ByteBuffer block = ByteBuffer.allocate(SegmentFormat.BLOCK_BYTES);
+
+    private @Nullable FileChannel channel;
+
+    DurableEndFile(Path directory, DataDisk disk) {
+        this.file = directory.resolve(NAME);
+        this.disk = disk;
+    }
+
+    /** Returns the offset for the segment with {@code salt}, or 0 if none is known. */
+    long readOffset(long salt) {
+        ByteBuffer content;
+        try (InputStream input = Files.newInputStream(file)) {
+            content = ByteBuffer.wrap(input.readNBytes(block.capacity()));
+        } catch (IOException _) {
+            return 0;
+        }
+        boolean isValid =
+                content.capacity() == block.capacity() && content.getInt(CHECKSUM_OFFSET) == computeChecksum(content);
+        return isValid && content.getLong(0) == salt ? content.getLong(Long.BYTES) : 0;
+    }
+
+    /** The new content survives the process at once, and a power loss after {@link #syncFile}. */
+    void writeOffset(long salt, long offset) throws IOException {
+        block.putLong(0, salt).putLong(Long.BYTES, offset).putInt(CHECKSUM_OFFSET, computeChecksum(block));
+        disk.runWithSpace(() -> {
+            if (channel == null) {
+                channel = SegmentFiles.openChannel(file);
+            }
+            channel.write(block.clear(), 0);
+        });
+    }
+
+    void syncFile() throws IOException {
+        if (channel != null) {
+            channel.force(false);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private static int computeChecksum(ByteBuffer content) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(content.array(), 0, CHECKSUM_OFFSET);
+        return (int) checksum.getValue();
+    }
+}
