@@ -155,7 +155,11 @@ public sealed interface Request
     record ReportHistory(
             String clusterId,
             History history,
-            @OptionalField(1) @Nullable String signature) implements Request {}
+            @OptionalField(1) @Nullable String signature) implements Request {
+        public ReportHistory(String clusterId, History history) {
+            this(clusterId, history, null);
+        }
+    }
 
     /** Asks a node for its own {@link Response.NodeStatus}. */
     @Tag(11890)

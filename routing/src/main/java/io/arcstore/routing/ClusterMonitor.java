@@ -183,7 +183,7 @@ final class ClusterMonitor {
             SignedHistory signed = table.findSignedHistory();
             Request report = signed != null && signed.history().epoch() >= known.getEpoch()
                     ? new Request.ReportHistory(signed.clusterId(), signed.history(), signed.signature())
-                    : new Request.ReportHistory(known.getClusterId(), known.getHistory(), null);
+                    : new Request.ReportHistory(known.getClusterId(), known.getHistory());
             dispatcher.start(new DirectCall(dispatcher, peer, report, PING_TIMEOUT_NANOS, response -> {}));
         }
     }

@@ -67,6 +67,7 @@ final class NodeServer implements AutoCloseable {
 
     private void recoverStores(DataDirectory directory) throws IOException {
         PrivateFiles.restrictTree(directory.getPath());
+        restartMemory.bindToFile(directory.getIdentityFile());
         quarantines = directory.listQuarantines();
         DataDirectory.Stores stores = directory.openStores(
                 MemoryBudget.ofHeap(configuration.heapBytes()).storeBytes(), loop, this::reportStoreFailure);

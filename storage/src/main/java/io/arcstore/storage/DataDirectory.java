@@ -105,6 +105,11 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
+    /** Returns a file that only a repair or an upgrade replaces. */
+    public Path getIdentityFile() {
+        return path.resolve(IdentityFile.NAME);
+    }
+
     public Path getPath() {
         return path;
     }

@@ -6,16 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Rolls back the disks of a majority while the topology stays the same (P8). */
 class RolledBackMachinesIT {
     private static final int ROOT_COUNT = 40;
+    private static final int CHANGE_TIME_OFFSET = 48;
     private static final List<String> MAJORITY = List.of("n1", "n2");
     private static final List<String> ALL_NODES = List.of("n1", "n2", "n3");
 
@@ -38,10 +41,12 @@ class RolledBackMachinesIT {
             cluster.signalNode("n3", "STOP");
             killAndRestoreDisks(cluster, MAJORITY);
             for (String nodeId : MAJORITY) {
-                Files.copy(
-                        directory.resolve(nodeId + ".watermark"),
-                        TestCluster.getWatermarkFile(clusterId, nodeId),
-                        StandardCopyOption.REPLACE_EXISTING);
+                // Unlike cp, a snapshot of a machine preserves the change times of files.
+                FileTime changeTime = (FileTime)
+                        Files.getAttribute(Path.of(cluster.getNode(nodeId).dataDirectory(), "identity"), "unix:ctime");
+                ByteBuffer watermark = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(nodeId + ".watermark")));
+                watermark.putLong(CHANGE_TIME_OFFSET, changeTime.to(TimeUnit.NANOSECONDS));
+                Files.write(TestCluster.getWatermarkFile(clusterId, nodeId), watermark.array());
             }
             startNodes(cluster, MAJORITY);
             writeRoots(cluster, "forked", ROOT_COUNT / 2);
@@ -52,6 +57,28 @@ class RolledBackMachinesIT {
             }
             cluster.run("cluster", "wait").requireSuccess();
             assertThat(cluster.run("export").requireSuccess()).isEqualTo(expectedExport);
+        }
+    }
+
+    @Test
+    void copyOfADiskDoesNotVoteAfterARunWithAnotherSharedMemory() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3)) {
+            Path watermark = TestCluster.getWatermarkFile(writeRoots(cluster, "old", 1), "n1");
+            killAndCopyDisks(cluster, List.of("n1"));
+            byte[] firstWatermark = Files.readAllBytes(watermark);
+            Files.delete(watermark);
+            startNodes(cluster, List.of("n1"));
+            writeRoots(cluster, "new", 1);
+
+            killAndRestoreDisks(cluster, List.of("n1"));
+            cluster.signalNode("n2", "KILL");
+            cluster.signalNode("n3", "KILL");
+            Files.write(watermark, firstWatermark);
+            startNodes(cluster, List.of("n1"));
+
+            assertThat(cluster.readLog("n1").lines().filter(line -> line.contains("Recovered")))
+                    .hasSize(2)
+                    .allMatch(line -> line.contains("is not known to be current"));
         }
     }
 

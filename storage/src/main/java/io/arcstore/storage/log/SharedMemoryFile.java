@@ -17,8 +17,11 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,18 +42,31 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     private static final int LINEAGE_OFFSET = 32;
 
     private static final int EPOCH_OFFSET = 40;
-    private static final int FILE_BYTES = 48;
+
+    /** Release 0.3.0 reads and writes only the bytes before this offset. */
+    private static final int CHANGE_TIME_OFFSET = 48;
+
+    private static final int FILE_BYTES = 56;
     private static final int USER_ID = (int) new UnixSystem().getUid();
 
     private final Path directory;
     private final String nodeId;
     private ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
     private @Nullable FileChannel channel;
+    private @Nullable Path boundFile;
 
     /** {@code tmpfsDirectory} must lose its files when the machine restarts. */
     public SharedMemoryFile(Path tmpfsDirectory, String nodeId) {
         this.directory = tmpfsDirectory.resolve("arcstore-" + Integer.toUnsignedString(USER_ID));
         this.nodeId = nodeId;
+    }
+
+    /**
+     * Makes a watermark vouch only for the data directory with this very {@code file}. Each start sets its change time, which no copy
+     * preserves. The node may have run with another {@code /dev/shm} since such a copy was made.
+     */
+    public void bindToFile(Path file) {
+        boundFile = file;
     }
 
     public Path getFile(String clusterId) {
@@ -111,10 +127,12 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
             // A process that has opened this file at the same moment must not get the watermark too.
             previous.write(ByteBuffer.allocate(Long.BYTES), 0);
             Files.delete(file);
+            long changeNanos = bytes.getLong(CHANGE_TIME_OFFSET);
+            boolean isCopy = changeNanos != 0 && changeNanos != readChangeNanos();
             return isValid
                     ? new Watermark(
                             bytes.getLong(NONCE_OFFSET),
-                            bytes.getLong(SEQUENCE_OFFSET),
+                            isCopy ? Long.MAX_VALUE : bytes.getLong(SEQUENCE_OFFSET),
                             bytes.getLong(DURABLE_SEQUENCE_OFFSET),
                             bytes.getLong(LINEAGE_OFFSET),
                             bytes.getLong(EPOCH_OFFSET))
@@ -140,10 +158,21 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
         if (!isDirectoryOwned()) {
             throw new IOException(directory + " belongs to another user");
         }
+        if (boundFile != null) {
+            Files.setLastModifiedTime(boundFile, FileTime.from(Instant.now()));
+        }
         channel = FileChannel.open(file, CREATE_NEW, READ, WRITE);
         channel.lock();
-        channel.write(ByteBuffer.allocate(FILE_BYTES).putLong(0, FORMAT_VERSION));
+        channel.write(ByteBuffer.allocate(FILE_BYTES)
+                .putLong(0, FORMAT_VERSION)
+                .putLong(CHANGE_TIME_OFFSET, readChangeNanos()));
         content = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+    }
+
+    private long readChangeNanos() throws IOException {
+        return boundFile == null
+                ? 0
+                : ((FileTime) Files.getAttribute(boundFile, "unix:ctime")).to(TimeUnit.NANOSECONDS);
     }
 
     private boolean isDirectoryOwned() throws IOException {
