@@ -25,11 +25,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs this build together with a real build of the previous release. {@code scripts/check-upgrade} starts it. */
+/** Runs this build together with a real build of each previous release. {@code .ci/run} and {@code scripts/check-upgrade} build them. */
 @EnabledIfSystemProperty(named = PreviousReleaseIT.LAUNCHER_PROPERTY, matches = ".+")
+@ParameterizedClass
+@MethodSource("listPreviousLaunchers")
 class PreviousReleaseIT {
-    static final String LAUNCHER_PROPERTY = "arcstore.previousLauncher";
+    static final String LAUNCHER_PROPERTY = "arcstore.previousLaunchers";
 
     private static final int ROOT_COUNT = 2000;
     private static final String[] ALL_NODES = {"n1", "n2", "n3", "n4"};
@@ -37,7 +42,9 @@ class PreviousReleaseIT {
     @TempDir
     private static Path directory;
 
-    private final Path previousLauncher = Path.of(System.getProperty(LAUNCHER_PROPERTY));
+    @Parameter
+    private Path previousLauncher;
+
     private final List<GatewayTraffic> gatewayTraffics = new ArrayList<>();
 
     @AutoClose
@@ -48,10 +55,14 @@ class PreviousReleaseIT {
 
     private Process currentGateway;
 
+    static Stream<Path> listPreviousLaunchers() {
+        return Stream.of(System.getProperty(LAUNCHER_PROPERTY).split(",")).map(Path::of);
+    }
+
     /** Each gateway serves one whole root and one that is split later. */
     @BeforeEach
     void startPreviousReleaseAndTraffic() throws IOException {
-        cluster = TestCluster.startWithLauncher(previousLauncher, directory.resolve("cluster"), 3);
+        cluster = TestCluster.startWithLauncher(previousLauncher, Files.createTempDirectory(directory, "cluster"), 3);
         ports = PortRange.reserve();
         currentGateway = cluster.createBuilder(LAUNCHER, "gateway", "run", "--port=" + ports.getPort(0))
                 .redirectErrorStream(true)
@@ -136,8 +147,12 @@ class PreviousReleaseIT {
     }
 
     private void finalizeUpgrade() throws IOException {
-        cluster.run("token", "create", "prometheus", "--role=metrics").requireFailure(1, "cluster finalize-upgrade");
-        assertThat(countLoggedOutcomesAfterRefusal()).isZero();
+        assertThat(cluster.run("status", "--json").requireSuccess()).containsPattern("\"is_upgrade_pending\" ?: ?true");
+        if (runPrevious("--version").requireSuccess().contains("0.2.0")) {
+            cluster.run("token", "create", "prometheus", "--role=metrics")
+                    .requireFailure(1, "cluster finalize-upgrade");
+            assertThat(countLoggedOutcomesAfterRefusal()).isZero();
+        }
         cluster.run("cluster", "finalize-upgrade").requireSuccess();
         assertThat(countLoggedOutcomesAfterRefusal()).isPositive();
         cluster.run("token", "create", "prometheus", "--role=metrics").requireSuccess();
