@@ -23,6 +23,7 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.raft.Entry;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -279,7 +280,14 @@ final class PartitionReader {
         private void respond(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
             if (isCurrent(machine)) {
                 getReplica().countRead();
-                responder.accept(createResult(machine, lastVersion, results));
+                Response result = createResult(machine, lastVersion, results);
+                // A commit pause would delay the outcomes, so the validation waits for them instead. A backup takes its
+                // snapshot in the responder.
+                if (read.commitPauseNanos() > 0 || getRootHash() == Entry.ALL_KEYS) {
+                    responder.accept(result);
+                } else {
+                    runWhenLogged(machine, context.getNanos(), () -> responder.accept(result));
+                }
             } else {
                 restartBarrier();
             }

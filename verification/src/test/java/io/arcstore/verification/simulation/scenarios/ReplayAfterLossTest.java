@@ -261,7 +261,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false})
+    @ValueSource(booleans = {false, true})
     void readWaitsForTheLoggedOutcomeOfAWriteToItsRoot(boolean isCrossArc) {
         if (isCrossArc) {
             splitBefore(PROFILE);
