@@ -60,6 +60,7 @@ final class DataWorkload {
     }
 
     void start(boolean hasShortTimeouts, boolean hasLargeDocuments) {
+        isStopped = false;
         for (int count = random.nextInt(2, 5); count > 0; count--) {
             SimulatedClient client = cluster.createClient();
             if (clients.size() == 1) {

@@ -1,23 +1,31 @@
 package io.arcstore.verification.simulation;
 
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
-import io.arcstore.model.StoredDocument;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
-import io.arcstore.storage.api.SavedFiles;
+import io.arcstore.raft.RaftLog;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Checks that a salvage empties a range only after each owner has saved the documents of it that it can read (P9). */
+/** Checks that a salvage empties a range only after each owner has saved the documents of it that it can read, in its store or its log (P9). */
 final class SavedDocumentsCheck {
     private final SimulatedCluster cluster;
     private final List<Copy> readableCopies = new ArrayList<>();
 
-    private record Copy(SimulatedNode node, Position position) {}
+    private record Copy(SimulatedNode node, Position position, String json) {
+        Copy(SimulatedNode node, Position position, byte[] json) {
+            this(node, position, new String(json, StandardCharsets.ISO_8859_1));
+        }
+    }
 
     SavedDocumentsCheck(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -31,6 +39,7 @@ final class SavedDocumentsCheck {
                     cluster.getTopology().getPlacement(request.arcId()).arc().owners()) {
                 request.intervals()
                         .forEach(interval -> addCopies(cluster.getNode(nodeId), request.keyPrefix(), interval));
+                addLoggedCopies(cluster.getNode(nodeId), request);
             }
         }
     }
@@ -38,8 +47,7 @@ final class SavedDocumentsCheck {
     void checkSavedFiles() {
         for (Copy copy : readableCopies) {
             if (copy.node().getSavedFiles().listLines().stream()
-                    .map(SavedFiles.Line::position)
-                    .noneMatch(copy.position()::equals)) {
+                    .noneMatch(line -> copy.equals(new Copy(copy.node(), line.position(), line.json())))) {
                 throw new AssertionError("a salvage has emptied " + copy.position() + ", and "
                         + copy.node().getId() + " has not saved its copy");
             }
@@ -49,8 +57,27 @@ final class SavedDocumentsCheck {
 
     private void addCopies(SimulatedNode node, int keyPrefix, Interval interval) {
         node.getProcess().getDisk().getStore().getDocuments().getDocuments(keyPrefix, interval).stream()
-                .map(StoredDocument::position)
-                .filter(position -> !node.isDamaged(keyPrefix, Interval.ofDocument(position)))
-                .forEach(position -> readableCopies.add(new Copy(node, position)));
+                .filter(document -> !node.isDamaged(keyPrefix, Interval.ofDocument(document.position())))
+                .forEach(document -> readableCopies.add(new Copy(node, document.position(), document.json())));
+    }
+
+    private void addLoggedCopies(SimulatedNode node, RepairRequest.SaveIntervals request) {
+        ArcReplica replica = cluster.getInspector().findReplica(node.getId(), request.arcId());
+        if (replica == null) {
+            return;
+        }
+        IntervalSet intervals = IntervalSet.copyOf(request.intervals());
+        RaftLog log = replica.getRaft().getLog();
+        ArcStateMachine machine = replica.findMachine();
+        long appliedIndex = machine == null ? log.getBaseIndex() : machine.getAppliedIndex();
+        for (long index = appliedIndex + 1; index <= log.getCommitIndex(); index++) {
+            byte[] command = log.getEntry(index).command();
+            if (command.length > 0 && Command.CODEC.decode(command) instanceof Command.ApplyWrite apply) {
+                apply.write().mutations().stream()
+                        .filter(mutation ->
+                                mutation.json().length > 0 && intervals.findContaining(mutation.position()) != null)
+                        .forEach(mutation -> readableCopies.add(new Copy(node, mutation.position(), mutation.json())));
+            }
+        }
     }
 }

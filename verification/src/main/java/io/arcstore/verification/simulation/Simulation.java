@@ -43,6 +43,10 @@ public final class Simulation {
     private final DamageInjector damage;
     private final SlowNodeInjector slowNodes;
 
+    interface Phases {
+        void runPhases(Environment environment, ClusterConfig config, RandomSource random);
+    }
+
     private Simulation(Environment environment, ClusterConfig config, RandomSource random, long seed) {
         this.config = config;
         this.random = random;
@@ -67,6 +71,25 @@ public final class Simulation {
      */
     public static SimulationResult runSeed(
             long seed, UnaryOperator<ClusterConfig> customizer, @Nullable Consumer<String> traceOutput) {
+        return runPhases(seed, "", customizer, traceOutput, (environment, config, random) -> {
+            Simulation simulation = new Simulation(environment, config, random, seed);
+            simulation.runLoad();
+            if (simulation.damage.salvageArcs()) {
+                simulation.checkAcceptedLoss();
+            } else {
+                simulation.demandProgress();
+                simulation.checkResult();
+            }
+        });
+    }
+
+    /** {@code options} are those that select {@code phases} in the command that replays the seed. */
+    static SimulationResult runPhases(
+            long seed,
+            String options,
+            UnaryOperator<ClusterConfig> customizer,
+            @Nullable Consumer<String> traceOutput,
+            Phases phases) {
         Environment environment = Environment.create(seed, traceOutput);
         RandomSource random = environment.random().fork();
         Throwable failure = null;
@@ -78,20 +101,13 @@ public final class Simulation {
                             "CONFIG",
                             config.nodeCount() + " nodes, " + config.arcCount() + " arcs, " + config.settings() + ", "
                                     + config.options());
-            Simulation simulation = new Simulation(environment, config, random, seed);
-            simulation.runLoad();
-            if (simulation.damage.salvageArcs()) {
-                simulation.checkAcceptedLoss();
-            } else {
-                simulation.demandProgress();
-                simulation.checkResult();
-            }
+            phases.runPhases(environment, config, random);
         } catch (Error | RuntimeException thrown) {
             failure = thrown;
         }
         environment.coverage().add("events", environment.events().getEventCount());
         environment.coverage().add("simulated_seconds", environment.events().getNanos() / SECOND);
-        return new SimulationResult(seed, environment.trace().getHash(), environment.coverage(), failure);
+        return new SimulationResult(seed, options, environment.trace().getHash(), environment.coverage(), failure);
     }
 
     /** Without faults, no slow node, no placement operation and no change of the members may make a call fail. */

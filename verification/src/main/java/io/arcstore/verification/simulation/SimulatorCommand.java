@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -27,6 +28,11 @@ public final class SimulatorCommand implements Callable<Integer> {
 
     @Option(names = "--threads", description = "The number of seeds that run at once.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--accept-loss",
+            description = "Damage the tables or the logs of all owners, accept the loss, and continue.")
+    private boolean acceptsLoss;
 
     @Option(names = "--trace", description = "Print every message and fault.")
     private boolean isTracing;
@@ -76,8 +82,7 @@ public final class SimulatorCommand implements Callable<Integer> {
                     for (long seed = nextSeed.getAndIncrement();
                             seed < firstSeed + seedCount;
                             seed = nextSeed.getAndIncrement()) {
-                        reportResult(Simulation.runSeed(
-                                seed, UnaryOperator.identity(), isTracing ? System.out::println : null));
+                        reportResult(runSeed(seed));
                     }
                 });
             }
@@ -89,6 +94,13 @@ public final class SimulatorCommand implements Callable<Integer> {
         }
         printTotals();
         return passedCount == seedCount ? 0 : 1;
+    }
+
+    private SimulationResult runSeed(long seed) {
+        Consumer<String> traceOutput = isTracing ? System.out::println : null;
+        return acceptsLoss
+                ? LossSimulation.runSeed(seed, traceOutput)
+                : Simulation.runSeed(seed, UnaryOperator.identity(), traceOutput);
     }
 
     private synchronized void reportResult(SimulationResult result) {

@@ -5,6 +5,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import io.arcstore.model.Limits;
 import io.arcstore.routing.Document;
 import io.arcstore.verification.history.HistoryChecker;
+import io.arcstore.verification.history.Operation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.history.search.CheckResult;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
@@ -100,7 +101,11 @@ public final class ClusterChecker {
 
     /** Checks that everything the clients have seen so far is linearizable (P1, P2, P7, P8). */
     public void checkHistory() {
-        CheckResult result = HistoryChecker.checkHistory(cluster.getHistory().getOperations(), MAX_SEARCH_STEPS);
+        checkHistory(cluster.getHistory().getOperations());
+    }
+
+    public static void checkHistory(List<Operation> operations) {
+        CheckResult result = HistoryChecker.checkHistory(operations, MAX_SEARCH_STEPS);
         if (!result.isLinearizable()) {
             throw new AssertionError("the verdict on the history is " + result.verdict() + "\n" + result.explanation());
         }

@@ -1,8 +1,10 @@
 package io.arcstore.verification.simulation.environment;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The immutable content of a data directory. */
 public final class DiskImage {
@@ -22,6 +24,13 @@ public final class DiskImage {
 
     public int getLogRecordCount() {
         return logRecords.size();
+    }
+
+    /** Returns the intact log records, with one character for each byte. */
+    public String formatLog() {
+        return logRecords.stream()
+                .map(record -> new String(record, StandardCharsets.ISO_8859_1))
+                .collect(Collectors.joining());
     }
 
     /** Returns a copy in which the log records from {@code startIndex} to before {@code endIndex} are damaged beyond repair. */

@@ -1,0 +1,106 @@
+package io.arcstore.verification.simulation;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+
+import io.arcstore.raft.RaftMessage;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.checks.ClusterChecker;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.Environment;
+import io.arcstore.verification.simulation.environment.RandomSource;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seeded run past an accepted loss. Under load, and with splits and moves, an even seed damages the tables of all owners of an
+ * arc, and an odd seed the logs of most nodes. An operator accepts the loss, and the load continues.
+ */
+public final class LossSimulation {
+    private final RandomSource random;
+    private final SimulatedCluster cluster;
+    private final ClusterChecker checker;
+    private final DataWorkload data;
+    private final AdminWorkload admin;
+    private final LossIncident incident;
+    private int appendCount;
+
+    private LossSimulation(Environment environment, ClusterConfig config, RandomSource random, boolean damagesTables) {
+        this.random = random;
+        this.cluster = SimulatedCluster.start(environment, config);
+        this.checker = ClusterChecker.attachTo(cluster);
+        this.data = new DataWorkload(cluster);
+        this.admin = new AdminWorkload(cluster, data);
+        this.incident = damagesTables
+                ? new TableLossIncident(cluster, checker, data, random.fork())
+                : new LogLossIncident(cluster, checker, random.fork());
+        cluster.getNetwork().addObserver(envelope -> appendCount += envelope.carries(RaftMessage.Append.class) ? 1 : 0);
+    }
+
+    /** {@code traceOutput} receives one line for each message and fault, if it is not null. */
+    public static SimulationResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+        boolean damagesTables = seed % 2 == 0;
+        // The emptied intervals are known from the messages between the owners.
+        UnaryOperator<ClusterConfig> customizer =
+                config -> damagesTables && config.settings().replicationFactor() == 1
+                        ? ClusterConfig.of(3, 1).withOptions(config.options())
+                        : config;
+        return Simulation.runPhases(
+                seed,
+                "--accept-loss ",
+                customizer,
+                traceOutput,
+                (environment, config, random) ->
+                        new LossSimulation(environment, config, random, damagesTables).runPhases());
+    }
+
+    private void runPhases() {
+        data.start(/* hasShortTimeouts= */ true, /* hasLargeDocuments= */ false);
+        admin.keepRedundancy();
+        admin.start();
+        cluster.runFor(random.drawLogUniform(2 * SECOND, 12 * SECOND));
+        awaitReplication();
+        incident.injectDamage();
+        cluster.runFor(random.drawLogUniform(SECOND / 2, 5 * SECOND));
+        admin.stop();
+        if (!incident.allowsLoad()) {
+            data.stop();
+        }
+
+        incident.acceptLoss();
+
+        data.stop();
+        cluster.getOperator().awaitResume();
+        data.start(/* hasShortTimeouts= */ false, /* hasLargeDocuments= */ false);
+        cluster.runFor(random.drawLogUniform(2 * SECOND, 6 * SECOND));
+        data.stop();
+        checkResult();
+    }
+
+    /** Calls come in bursts, so a random time would rarely have a write in progress. */
+    private void awaitReplication() {
+        int expectedCount = appendCount + random.nextInt(1, 20);
+        long deadlineNanos = cluster.getEnvironment().events().getNanos() + 2 * SECOND;
+        cluster.waitUntil(
+                "entries are replicated",
+                () -> appendCount >= expectedCount
+                        || cluster.getEnvironment().events().getNanos() >= deadlineNanos);
+    }
+
+    private void checkResult() {
+        checker.awaitIdle();
+        checker.checkDocuments(data.getRoots());
+        SimulatedClient client = cluster.createClient();
+        for (String root : data.getRoots()) {
+            client.write(List.of(Mutation.deleteRecursive(root), Mutation.put(root + "/profile", "{}")))
+                    .awaitValue();
+        }
+        ClusterChecker.checkHistory(incident.listExpectedHistory());
+        // A process adds its counters to the coverage when it stops.
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+    }
+}

@@ -1,0 +1,151 @@
+package io.arcstore.verification.simulation;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+
+import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Position;
+import io.arcstore.node.state.Integrity;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.verification.history.HistoryRecorder;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.Operation;
+import io.arcstore.verification.simulation.checks.ClusterChecker;
+import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
+import io.arcstore.verification.simulation.environment.RandomSource;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Damages documents of one root on every node, after a crash of some. Only documents in intervals that the salvage reports may vanish. */
+final class TableLossIncident implements LossIncident {
+    private final SimulatedCluster cluster;
+    private final ClusterChecker checker;
+    private final DataWorkload data;
+    private final RandomSource random;
+    private final boolean allowsLoad;
+    private final IntervalSet damagedIntervals = new IntervalSet();
+    private final IntervalSet reportedIntervals = new IntervalSet();
+
+    TableLossIncident(SimulatedCluster cluster, ClusterChecker checker, DataWorkload data, RandomSource random) {
+        this.cluster = cluster;
+        this.checker = checker;
+        this.data = data;
+        this.random = random;
+        this.allowsLoad = random.nextBoolean();
+    }
+
+    @Override
+    public void injectDamage() {
+        double crashProbability = random.drawElement(List.of(0.0, 0.5, 1.0));
+        String root = random.drawElement(data.getRoots());
+        Interval sharedInterval = drawInterval(root);
+        double sharedProbability = random.drawElement(List.of(0.3, 1.0));
+        for (SimulatedNode node : cluster.getNodes()) {
+            if (random.drawChance(crashProbability)) {
+                random.drawElement(List.<Runnable>of(node::kill, node::cutPower))
+                        .run();
+                node.start();
+            }
+            Interval interval = random.drawChance(sharedProbability) ? sharedInterval : drawInterval(root);
+            damagedIntervals.add(interval);
+            cluster.getEnvironment().trace().recordEvent("FAULT", node.getId() + " damage " + interval);
+            cluster.getTopology().getPlacements().stream()
+                    .map(placement -> placement.arc().extent().getKeyPrefix())
+                    .distinct()
+                    .forEach(keyPrefix -> node.getProcess().getDisk().getStore().injectDamage(keyPrefix, interval));
+        }
+    }
+
+    @Override
+    public boolean allowsLoad() {
+        return allowsLoad;
+    }
+
+    @Override
+    public void acceptLoss() {
+        SavedDocumentsCheck savedDocuments = new SavedDocumentsCheck(cluster);
+        cluster.getNetwork().addObserver(savedDocuments::observeMessage);
+        cluster.getNetwork().addObserver(this::observeReport);
+        callNodes(new ScrubRequest.VerifyFiles());
+        cluster.awaitNoProblem(() -> {
+            callNodes(new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+            cluster.runFor(SECOND);
+            boolean hasDamage = cluster.getNodeIds().stream()
+                    .flatMap(nodeId -> cluster.getInspector().listReplicas(nodeId).stream())
+                    .anyMatch(replica -> replica.getIntegrity() != Integrity.INTACT || replica.isInSalvage());
+            return hasDamage ? "a replica is damaged" : cluster.getInspector().findProblem();
+        });
+        savedDocuments.checkSavedFiles();
+        if (!allowsLoad) {
+            Set<String> lostCoordinates = listWrittenCoordinates(reportedIntervals);
+            cluster.createClient().awaitExport().forEach(document -> lostCoordinates.remove(document.getPath()));
+            lostCoordinates.forEach(coordinate -> invokeDelete(coordinate).recordApplied(0));
+            cluster.runFor(SECOND);
+        }
+    }
+
+    @Override
+    public List<Operation> listExpectedHistory() {
+        return cluster.getHistory().getOperations();
+    }
+
+    /** Under load, the history gets a delete with an unknown outcome for each coordinate, since the replay can put it again. */
+    private void observeReport(Envelope envelope) {
+        if (!(envelope.message() instanceof PeerMessage.Call call
+                && call.request() instanceof RepairRequest.SaveIntervals request)) {
+            return;
+        }
+        IntervalSet addedIntervals = IntervalSet.copyOf(request.intervals());
+        reportedIntervals.toList().forEach(addedIntervals::remove);
+        for (Interval interval : addedIntervals.toList()) {
+            if (!damagedIntervals.intersect(interval).equals(List.of(interval))) {
+                throw new AssertionError(
+                        "a salvage empties " + interval + "; only " + damagedIntervals.toList() + " were damaged");
+            }
+            reportedIntervals.add(interval);
+        }
+        if (allowsLoad) {
+            listWrittenCoordinates(addedIntervals)
+                    .forEach(coordinate -> invokeDelete(coordinate).recordUnknown());
+        }
+    }
+
+    private HistoryRecorder.PendingWrite invokeDelete(String coordinate) {
+        cluster.getEnvironment().coverage().increment("coordinates_emptied");
+        return cluster.getHistory().invokeWrite("salvage", Mutation.delete(coordinate));
+    }
+
+    private Set<String> listWrittenCoordinates(IntervalSet intervals) {
+        return cluster.getHistory().getOperations().stream()
+                .flatMap(operation ->
+                        operation instanceof Operation.Write write ? write.mutations().stream() : Stream.empty())
+                .filter(mutation -> mutation.kind() == Mutation.Kind.PUT)
+                .map(Mutation::coordinate)
+                .filter(coordinate ->
+                        intervals.findContaining(cluster.getInspector().getPosition(coordinate)) != null)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private void callNodes(Request request) {
+        cluster.getNodeIds()
+                .forEach(nodeId ->
+                        cluster.getOperator().callNode(nodeId, request).awaitCompletion());
+    }
+
+    /** Under load it holds one document, because many deletes with unknown outcomes exceed the search of the history check. */
+    private Interval drawInterval(String root) {
+        List<Position> ends = Stream.generate(() -> cluster.getInspector().getPosition(data.drawCoordinate(root)))
+                .limit(allowsLoad ? 1 : 2)
+                .sorted()
+                .toList();
+        return new Interval(ends.getFirst(), ends.getLast().getSuccessor());
+    }
+}
