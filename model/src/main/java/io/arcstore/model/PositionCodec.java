@@ -117,6 +117,24 @@ public final class PositionCodec {
         return position.getRootHash() == hashBytes(bytes, Position.HASH_BYTES, end);
     }
 
+    /** Returns the root that {@code boundary} divides, or null if it lies between two roots. */
+    public static @Nullable Position findEnclosingRoot(Position boundary) {
+        byte[] bytes = boundary.bytes();
+        for (int end = findSegmentEnd(bytes, Position.HASH_BYTES); end >= 0; end = findSegmentEnd(bytes, end)) {
+            if (hashBytes(bytes, Position.HASH_BYTES, end) == boundary.getRootHash()) {
+                Position root = boundary.getPrefix(end);
+                return Interval.ofDescendants(root).contains(boundary) ? root : null;
+            }
+        }
+        return null;
+    }
+
+    /** Returns false for a boundary that no coordinate has. */
+    public static boolean isDocumentPosition(Position position) {
+        int segmentCount = countSegments(position);
+        return segmentCount > 0 && truncate(position, segmentCount).equals(position);
+    }
+
     /** Returns the number of segments of a document position. */
     public static int countSegments(Position position) {
         int count = 0;

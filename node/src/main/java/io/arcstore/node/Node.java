@@ -235,12 +235,12 @@ public final class Node implements NodeEndpoint {
                         ErrorCode.INVALID_REQUEST,
                         "node " + context.nodeId()
                                 + " refuses the override, because a node with a later history of the cluster answers"));
-            case Request.DeclareNodesLost declare
-            when declare.acceptsLogLoss() && !repair.keepDisconnectedWrites() ->
+            case Request.DeclareNodesLost _
+            when !repair.keepDisconnectedWrites() ->
                 responder.accept(Response.ErrorResponse.of(
                         ErrorCode.UNAVAILABLE,
                         "node " + context.nodeId()
-                                + " cannot save the readable writes of its damaged log; its server log has the cause"));
+                                + " cannot save the writes that the override may drop; its server log has the cause"));
             case Request.DeclareNodesLost declare -> {
                 replicas.declareNodesLost(declare.nodeIds(), declare.acceptsLogLoss());
                 if (!declare.acceptsLogLoss() || !declare.nodeIds().isEmpty()) {
@@ -428,6 +428,7 @@ public final class Node implements NodeEndpoint {
         snapshotSender.closeIdleTransfers();
         snapshotReceiver.runTimeouts();
         repair.runMaintenance();
+        crossArc.runMaintenance();
         controller.runMaintenance();
     }
 

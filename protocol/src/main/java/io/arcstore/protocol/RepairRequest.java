@@ -48,6 +48,14 @@ public sealed interface RepairRequest extends Request {
     @Since(5)
     record FreezeReplica(long arcId) implements RepairRequest {}
 
+    /**
+     * Asks an owner for its {@link RepairResponse.RetainedRange} of an arc, or {@link Response.Done} if it has none. It refuses if it
+     * has or may get a state of the arc, or if its placement of the arc is not that of {@code placementEpoch}.
+     */
+    @Tag(50854)
+    @Since(6)
+    record FindRetainedRange(long arcId, long placementEpoch) implements RepairRequest {}
+
     /** Makes the receiver append every document that it can read in {@code intervals} to its saved file {@code fileId}. */
     @Tag(1305)
     @Since(5)

@@ -37,6 +37,11 @@ public sealed interface RepairResponse extends Response {
     @Tag(1301)
     record Checksum(long hash, long lastVersion, long byteCount, Position end) implements RepairResponse {}
 
+    /** The documents that a node keeps without a replica are those of {@code appliedIndex} and {@code lastVersion}; 0 if unknown. */
+    @Tag(50854)
+    @Since(6)
+    record RetainedRange(long appliedIndex, long lastVersion) implements RepairResponse {}
+
     /** How many files of a node were damaged. */
     @Tag(1302)
     record FileVerification(int damagedFileCount) implements RepairResponse {}

@@ -8,6 +8,7 @@ import io.arcstore.raft.VoteTracker.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -213,14 +214,16 @@ final class Election {
     }
 
     private VoteReply createReply(VoteRequest request, boolean isGranted) {
+        boolean hasLostEntries = replica.log.getLostEnd().isAfter(getLogEnd(request));
         return new VoteReply(
                 replica.getTerm(),
                 request.round(),
                 replica.self.incarnationId(),
                 isGranted,
-                replica.log.getLostEnd().isAfter(getLogEnd(request)),
-                replica.log.getMembership() == null && replica.log.getLostEnd().equals(LogPosition.NONE),
-                replica.log.isOldCopy());
+                hasLostEntries,
+                replica.log.getLastIndex() == 0 && replica.log.getLostEnd().equals(LogPosition.NONE),
+                replica.log.isOldCopy(),
+                hasLostEntries && !host.isLogLossAccepted());
     }
 
     private static LogPosition getLogEnd(VoteRequest request) {
@@ -234,7 +237,7 @@ final class Election {
     }
 
     private void countVotes(Round counted, boolean areNodesConfirmed) {
-        Membership membership = replica.getMembership();
+        Membership membership = Objects.requireNonNull(findElectorate());
         boolean hasLostNodes = !host.getLostNodes().isEmpty();
         Outcome outcome = counted.voteTracker.getOutcome(membership, getRequiredNodes(), host.getLostNodes());
         if (outcome == Outcome.INSUFFICIENT) {
@@ -242,7 +245,7 @@ final class Election {
         }
         isBlockedByLogLoss = outcome == Outcome.ALL_NODES
                 && counted.voteTracker.mayHaveLostCommit(membership)
-                && !host.isLogLossAccepted();
+                && (!host.isLogLossAccepted() || counted.voteTracker.isLossRefused());
         isBlockedByOldCopies = outcome == Outcome.ALL_NODES
                 && counted.voteTracker.hasOnlyOldCopies(membership)
                 && !host.isRollbackAccepted();
@@ -263,6 +266,9 @@ final class Election {
         } else if (counted.hasTermGap && outcome == Outcome.SURVIVORS) {
             replica.becomeLeader(counted.voteTracker.replaceIncarnationIds(membership, false));
         } else if (counted.hasTermGap && (areNodesConfirmed || hasLostNodes)) {
+            if (mayLackCommits(counted.voteTracker, membership)) {
+                replica.appendRecoveryCommand();
+            }
             replica.becomeLeader(counted.voteTracker.replaceIncarnationIds(membership, hasLostNodes));
         } else if (counted.hasTermGap && !counted.isConfirming) {
             counted.isConfirming = true;
@@ -279,8 +285,29 @@ final class Election {
         }
     }
 
+    private boolean mayLackCommits(VoteTracker votes, Membership electorate) {
+        return !votes.coversEveryCommit(electorate)
+                || !electorate.equals(replica.getMembership())
+                || replica.log.getLastTerm() == RaftLog.RECREATED_TERM;
+    }
+
+    /**
+     * Returns the membership whose votes count. A log that has missed a completed move names former owners, which never vote. With
+     * an operator's override, the current owners replace them. They have no incarnation ids, so all of them must vote.
+     */
+    private @Nullable Membership findElectorate() {
+        Membership logged = replica.log.getMembership();
+        Membership placed = host.isRollbackAccepted() ? host.findPlacedMembership() : null;
+        if (logged == null || placed == null || placed.epoch() < logged.epoch()) {
+            return logged;
+        }
+        return placed.epoch() > logged.epoch() || !placed.getNodeIds().containsAll(logged.getNodeIds())
+                ? placed
+                : logged;
+    }
+
     private List<String> getRequiredNodes() {
-        Membership membership = replica.log.getMembership();
+        Membership membership = findElectorate();
         List<String> memberIds = membership == null ? List.of() : membership.getNodeIds();
         return Stream.concat(memberIds.stream(), host.getInvolvedNodes().stream())
                 .distinct()

@@ -2,6 +2,7 @@ package io.arcstore.raft;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The environment of a {@link RaftNode}. No method calls back into the replica before it returns. */
 public interface RaftHost {
@@ -52,6 +53,13 @@ public interface RaftHost {
 
     /** Calls {@code onCurrent} once {@link #getInvolvedNodes} reflects every epoch committed before this call, or never. */
     void confirmInvolvedNodes(Runnable onCurrent);
+
+    /** Returns the voters, without incarnation ids, of the last move that the topology shows as complete, or null. */
+    @Nullable
+    Membership findPlacedMembership();
+
+    /** Returns the command that must precede all others in a term whose leader may lack committed entries, or null. */
+    byte @Nullable [] createRecoveryCommand();
 
     /** Returns the nodes that an operator has declared lost. */
     List<String> getLostNodes();

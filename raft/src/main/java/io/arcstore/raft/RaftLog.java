@@ -17,6 +17,9 @@ public final class RaftLog {
     /** The term reported for an index that the log does not hold. */
     public static final long UNKNOWN_TERM = -1;
 
+    /** The term of a state that was created again after the loss of every replica. It precedes that of any entry. */
+    public static final long RECREATED_TERM = 0;
+
     private static final int INITIAL_CAPACITY = 16;
     private static final int COMPACTED_KEY_COUNT = 32;
 

@@ -50,6 +50,7 @@ public sealed interface RaftMessage {
      * @param hasLostEntries whether the voter may have acknowledged, and lost, entries that the candidate lacks
      * @param isEmpty whether the voter knows of no log of its own, as on a disk that was emptied
      * @param isOldCopy see {@link RaftLog#isOldCopy}
+     * @param refusesLoss whether the voter has lost entries, and has not saved the readable ones for an accepted loss
      */
     @Tag(45311)
     record VoteReply(
@@ -59,7 +60,8 @@ public sealed interface RaftMessage {
             boolean isGranted,
             @OptionalField(1) boolean hasLostEntries,
             @OptionalField(2) boolean isEmpty,
-            @OptionalField(3) boolean isOldCopy)
+            @OptionalField(3) boolean isOldCopy,
+            @OptionalField(4) boolean refusesLoss)
             implements RaftMessage {}
 
     /** Asks an up-to-date follower to start an election at once, to transfer the leadership. */

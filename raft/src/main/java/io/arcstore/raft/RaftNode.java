@@ -336,6 +336,14 @@ public final class RaftNode {
         log.append(new Entry(term, Entry.ALL_KEYS, Entry.NO_COMMAND, membership));
     }
 
+    /** It precedes {@link #becomeLeader}, so no log has the recovered membership without this entry. */
+    void appendRecoveryCommand() {
+        byte[] command = host.createRecoveryCommand();
+        if (command != null) {
+            log.append(new Entry(term, Entry.ALL_KEYS, command, null));
+        }
+    }
+
     /** {@code recoveredMembership} replaces the incarnation ids of restarted voters after a recovery election. */
     void becomeLeader(@Nullable Membership recoveredMembership) {
         election.onLeaderFound();

@@ -33,7 +33,10 @@ final class VoteTracker {
     private final Set<String> nodesWithWholeLog = new LinkedHashSet<>();
     private final Set<String> nodesWithOldCopy = new LinkedHashSet<>();
 
+    private boolean isLossRefused;
+
     void addVote(String nodeId, RaftMessage.VoteReply vote) {
+        isLossRefused |= vote.refusesLoss();
         incarnationIds.put(nodeId, vote.incarnationId());
         if (vote.isOldCopy()) {
             nodesWithOldCopy.add(nodeId);
@@ -63,6 +66,16 @@ final class VoteTracker {
         List<String> nodeIds = membership.getNodeIds();
         return !Collections.disjoint(nodesWithOldCopy, nodeIds)
                 && nodeIds.stream().filter(nodesWithWholeLog::contains).allMatch(nodesWithOldCopy::contains);
+    }
+
+    boolean isLossRefused() {
+        return isLossRefused;
+    }
+
+    /** Returns whether every possible commit included a node whose vote comes from a whole log that is no known old copy. */
+    boolean coversEveryCommit(Membership membership) {
+        return membership.intersectsEveryQuorum(
+                voter -> nodesWithWholeLog.contains(voter.nodeId()) && !nodesWithOldCopy.contains(voter.nodeId()));
     }
 
     int getVoteCount() {

@@ -158,6 +158,16 @@ final class ScriptedNode implements RaftHost {
     }
 
     @Override
+    public Membership findPlacedMembership() {
+        return null;
+    }
+
+    @Override
+    public byte[] createRecoveryCommand() {
+        return null;
+    }
+
+    @Override
     public List<String> getLostNodes() {
         return group.lostNodes;
     }

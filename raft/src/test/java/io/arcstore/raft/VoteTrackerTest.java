@@ -78,7 +78,8 @@ class VoteTrackerTest {
         VoteTracker voteTracker = new VoteTracker();
         for (Voter vote : votes) {
             voteTracker.addVote(
-                    vote.nodeId(), new RaftMessage.VoteReply(1, 1, vote.incarnationId(), true, false, false, false));
+                    vote.nodeId(),
+                    new RaftMessage.VoteReply(1, 1, vote.incarnationId(), true, false, false, false, false));
         }
         return voteTracker;
     }

@@ -286,11 +286,12 @@ public final class Router {
     }
 
     /**
-     * Makes one attempt at {@code node}: a member id, or an address with a colon. Without an answer, the refusal is
+     * Makes one attempt at {@code node}: a member id, or else an address with a colon. Without an answer, the refusal is
      * UNAVAILABLE if the request was not sent, and OUTCOME_UNKNOWN otherwise.
      */
     public void callNode(String node, Request request, long timeoutNanos, Consumer<Response> callback) {
-        Peer peer = node.contains(":") ? table.getPeer(node) : table.findMemberPeer(node);
+        Peer member = table.findMemberPeer(node);
+        Peer peer = member == null && node.contains(":") ? table.getPeer(node) : member;
         if (peer != null) {
             dispatcher.start(new DirectCall(dispatcher, peer, request, timeoutNanos, callback));
             return;

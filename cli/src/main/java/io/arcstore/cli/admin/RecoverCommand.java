@@ -7,6 +7,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
+import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.Request;
@@ -44,15 +45,17 @@ public final class RecoverCommand extends AdminCommand {
 
     @Option(
             names = "--accept-log-loss",
-            description = "Continue without the entries that a majority of an arc's owners has lost to damaged logs.")
+            description = "Continue without the entries that a majority of an arc's owners has lost to damaged logs."
+                    + " An arc of which no owner has any copy starts empty.")
     private boolean acceptsLogLoss;
 
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
         ClusterStatus status = client.getStatus();
         requireNoLaterHistory(client, status);
-        List<String> lostNodeIds =
-                lostNodes.stream().filter(node -> !node.contains(":")).toList();
+        List<String> lostNodeIds = lostNodes.stream()
+                .filter(node -> status.topology().findMember(node) != null || !node.contains(":"))
+                .toList();
         lostNodeIds.forEach(status.topology()::getMember);
         if (lostNodeIds.isEmpty()
                 && !acceptsLogLoss
@@ -73,11 +76,14 @@ public final class RecoverCommand extends AdminCommand {
         }
         requireSurvivingMajorities(status.topology(), lostNodeIds);
         int leaderlessCount = findLeaderlessArcIds(status).size();
-        reachableNodeIds.stream()
-                .map(nodeId -> client.callNodeAsync(
-                        nodeId, new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss), CALL_TIMEOUT))
-                .toList()
-                .forEach(call -> requireNotRefused(call.join()));
+        if (acceptsLogLoss && lostNodeIds.isEmpty()) {
+            if (findLeaderlessArcIds(status).contains(Arc.CONTROLLER_ID)) {
+                overrideEvidenceOfLostEpochs(client, status, reachableNodeIds);
+            } else {
+                requireFinalizedIfPossible(status);
+            }
+        }
+        sendOverride(client, reachableNodeIds, new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss));
         waitForLeaders(client);
         SavedFileReport saved = SavedFileReport.collectFiles(client);
         output.printResult(
@@ -117,10 +123,30 @@ public final class RecoverCommand extends AdminCommand {
                         && Topology.create(whole).getHistory().supersedes(own.getHistory()));
     }
 
-    private static void requireNotRefused(Response response) {
-        if (response instanceof Response.ErrorResponse error && error.code() == ErrorCode.INVALID_REQUEST) {
-            throw new ArcstoreException(error.code(), error.message());
+    /** A controller that has lost entries is behind the epochs that its nodes have seen, which looks like an old disk. */
+    private static void overrideEvidenceOfLostEpochs(
+            ArcstoreClient client, ClusterStatus status, List<String> nodeIds) {
+        if (StatusSummary.compute(status).arcsWithLogLoss().contains(Arc.CONTROLLER_ID)) {
+            sendOverride(client, nodeIds, new Request.DeclareNodesLost(List.of()));
         }
+    }
+
+    /** Earlier releases cannot apply the entry that protects the batches and pages of a split root after a loss. */
+    private static void requireFinalizedIfPossible(ClusterStatus status) {
+        if (status.topology().getCluster().getVersion().enabled() < Release.CURRENT.formatVersion()
+                && status.nodes().stream().allMatch(NodeReport::isReachable)) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "--accept-log-loss needs a finalized upgrade; run release " + Release.CURRENT.version()
+                            + " on every node, then 'arcstore cluster finalize-upgrade'");
+        }
+    }
+
+    private static void sendOverride(ArcstoreClient client, List<String> nodeIds, Request.DeclareNodesLost override) {
+        nodeIds.stream()
+                .map(nodeId -> client.callNodeAsync(nodeId, override, RECOVERY_TIMEOUT))
+                .toList()
+                .forEach(call -> call.join().requireType(Response.Done.class));
     }
 
     /** A commit always needs a majority of the owners, whatever is declared. */
@@ -152,7 +178,8 @@ public final class RecoverCommand extends AdminCommand {
                 throw new ArcstoreException(
                         ErrorCode.UNAVAILABLE,
                         arcIds.size() + " arcs, such as arc " + arcIds.getFirst() + ", have no leader after "
-                                + RECOVERY_TIMEOUT.toSeconds() + " s; 'arcstore status' says whom they wait for");
+                                + RECOVERY_TIMEOUT.toSeconds() + " s; 'arcstore status' says whom they wait for."
+                                + " If they have lost log entries, or if no owner has a copy, add --accept-log-loss");
             }
             Thread.sleep(POLL_INTERVAL);
         }

@@ -31,6 +31,7 @@ public final class CrossArcService implements ReadService.CrossArcReader {
     private final BackupSnapshots backupSnapshots;
     private final Participant participant;
     private final Unsealer unsealer;
+    private final LockResolver lockResolver;
     private final ReadCoordinator reads;
     private final TransactionCoordinator transactions;
 
@@ -40,6 +41,7 @@ public final class CrossArcService implements ReadService.CrossArcReader {
         backupSnapshots = new BackupSnapshots(context, replicas, partitionReader, scanner.getMemory());
         participant = new Participant(context, replicas);
         unsealer = new Unsealer(context, replicas, router, participant);
+        lockResolver = new LockResolver(context, replicas, unsealer);
         reads = new ReadCoordinator(context, replicas, confirmer, router, scanner.getMemory());
         transactions = new TransactionCoordinator(context, replicas, router);
     }
@@ -91,7 +93,11 @@ public final class CrossArcService implements ReadService.CrossArcReader {
                     List<List<Mutation>> writes,
                     List<TransactionKey> keys) ->
                 participant.proposeStep(
-                        arcId, id.root(), request, new Command.PrepareTransaction(id, extent, writes, keys), responder);
+                        arcId,
+                        id.root(),
+                        request,
+                        new Command.PrepareTransaction(id, extent, writes, keys, lockResolver.isEnabled()),
+                        responder);
             case PartitionRequest.FinishParticipant(long arcId, Extent extent, TransactionId id, Decision decision) ->
                 participant.proposeStep(
                         arcId, id.root(), request, new Command.FinishTransaction(id, extent, decision), responder);
@@ -104,6 +110,10 @@ public final class CrossArcService implements ReadService.CrossArcReader {
     /** Reports a new leadership or an applied transaction step. */
     public void onArcChanged(long arcId) {
         transactions.onArcChanged(arcId);
+    }
+
+    public void runMaintenance() {
+        lockResolver.runMaintenance();
     }
 
     public void onPeerDisconnected(String peerId) {

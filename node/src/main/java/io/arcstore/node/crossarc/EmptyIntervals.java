@@ -71,7 +71,7 @@ final class EmptyIntervals {
         entry.delayNanos = Math.min(2 * entry.delayNanos, MAX_SEAL_DELAY_NANOS);
         entry.nextRequestNanos = scheduler.getNanos() + entry.delayNanos;
         // The transaction that removes the seal prepares after the seal, so it is decided after this moment.
-        long coordinatorIndex = machine.getAppliedIndex();
+        long coordinatorIndex = machine.getTransactions().toNumber(machine.getAppliedIndex());
         PartitionRequest request = new PartitionRequest.SealPartition(partitionId, key.extent(), root, key.interval());
         router.callPartitions(root, List.of(request), responses -> {
             if (responses.getFirst() instanceof Response.Done) {

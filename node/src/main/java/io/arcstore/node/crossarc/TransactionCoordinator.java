@@ -3,6 +3,7 @@ package io.arcstore.node.crossarc;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
+import io.arcstore.model.PositionCodec;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
@@ -12,6 +13,7 @@ import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
 import io.arcstore.protocol.IdempotencyKey;
+import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Response;
@@ -112,7 +114,7 @@ final class TransactionCoordinator {
                     .filter(participant -> !participant.extent().equals(coordinatorExtent))
                     .filter(participant -> transaction.getMutations().stream()
                             .flatMap(List::stream)
-                            .anyMatch(mutation -> participant.extent().overlaps(mutation.getInterval())))
+                            .anyMatch(mutation -> isAddressed(participant.extent(), mutation)))
                     .map(this::createRequest)
                     .toList();
             router.callPartitions(transaction.id().root(), requests, responses -> {
@@ -195,6 +197,14 @@ final class TransactionCoordinator {
             activeArcIds.remove(replica.getArcId());
             onArcChanged(replica.getArcId());
         }
+    }
+
+    /** A {@link LockResolver} knows no position of its own stripe, so a boundary addresses every stripe that spans it. */
+    private static boolean isAddressed(Extent extent, Mutation mutation) {
+        return extent.overlaps(mutation.getInterval())
+                || (mutation.kind() == Mutation.Kind.CHECK
+                        && extent.interval().contains(mutation.position())
+                        && !PositionCodec.isDocumentPosition(mutation.position()));
     }
 
     private static PrepareResult createAbortVote(String reason) {

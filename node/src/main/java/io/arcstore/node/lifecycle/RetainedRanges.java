@@ -7,18 +7,21 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
+import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
+import io.arcstore.protocol.RepairResponse.RetainedRange;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The documents of a node that belong to no replica, such as those of the child arcs of a split that it has skipped. They have no
- * Raft instance and serve no read. They never become a replica, because their log index is unknown.
+ * Raft instance and serve no read. They become a replica only if an operator recovers an arc that has no other.
  *
  * <p>Every discarded replica passes through here, so one rule governs all deletions: documents are deleted only when a complete
  * snapshot replaces them, or when a topology at least as new as their replica places them elsewhere.
@@ -30,7 +33,10 @@ public final class RetainedRanges {
     private final String nodeId;
     private final BufferedStore store;
 
-    /** The move epoch of each descriptor is the oldest epoch whose topology may delete the range. */
+    /**
+     * The move epoch of each descriptor is the oldest epoch whose topology may delete the range. Its first index and its revision
+     * are the applied index and the last version of its documents, or 0 if release 0.3.0 has retained it.
+     */
     private final List<Arc> ranges = new ArrayList<>();
 
     private long lastRangeId;
@@ -70,9 +76,36 @@ public final class RetainedRanges {
                 .intersect(extent.interval());
     }
 
-    /** Keeps the documents of {@code extent}. No topology before {@code minEpoch} deletes them. */
-    public void retainRange(Extent extent, long minEpoch) {
-        Arc range = new Arc(--lastRangeId, 0, 0, extent, List.of(), Fence.NONE, minEpoch, 0);
+    /** Returns the age of the retained documents of {@code extent}, or null if there is no such range. */
+    public @Nullable RetainedRange findRange(Extent extent) {
+        return ranges.stream()
+                .filter(range -> holdsPartOf(range, extent))
+                .map(range -> new RetainedRange(range.firstIndex(), range.revision()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Hands the documents of {@code extent} over to a state machine that the caller stores in the same batch. */
+    public void releaseRange(Extent extent) {
+        for (Arc range : List.copyOf(ranges)) {
+            if (holdsPartOf(range, extent)) {
+                removeParts(range, List.of(extent.interval()));
+            }
+        }
+    }
+
+    private static boolean holdsPartOf(Arc range, Extent extent) {
+        return range.extent().getKeyPrefix() == extent.getKeyPrefix()
+                && range.extent().overlaps(extent);
+    }
+
+    /** Keeps the documents of {@code extent}, which are those of {@code state}. No topology before {@code minEpoch} deletes them. */
+    public void retainRange(Extent extent, long minEpoch, ArcState state) {
+        addRange(extent, minEpoch, state.appliedIndex(), state.lastVersion());
+    }
+
+    private void addRange(Extent extent, long minEpoch, long appliedIndex, long lastVersion) {
+        Arc range = new Arc(--lastRangeId, lastVersion, appliedIndex, extent, List.of(), Fence.NONE, minEpoch, 0);
         ranges.add(range);
         store.putMetadata(createKey(range), Codec.of(Arc.class).encode(range));
     }
@@ -113,14 +146,22 @@ public final class RetainedRanges {
         if (parts.isEmpty()) {
             return;
         }
+        parts.forEach(part -> store.add(new StoreOperation.DeleteInterval(range.id(), extent.getKeyPrefix(), part), 0));
+        removeParts(range, parts);
+    }
+
+    private void removeParts(Arc range, List<Interval> parts) {
         ranges.remove(range);
         store.add(new StoreOperation.DeleteMetadata(createKey(range)), 0);
-        IntervalSet remainder = IntervalSet.copyOf(List.of(extent.interval()));
-        for (Interval part : parts) {
-            store.add(new StoreOperation.DeleteInterval(range.id(), extent.getKeyPrefix(), part), 0);
-            remainder.remove(part);
+        IntervalSet remainder = IntervalSet.copyOf(List.of(range.extent().interval()));
+        parts.forEach(remainder::remove);
+        for (Interval interval : remainder.toList()) {
+            addRange(
+                    new Extent(interval, range.extent().stripe()),
+                    range.moveEpoch(),
+                    range.firstIndex(),
+                    range.revision());
         }
-        remainder.toList().forEach(interval -> retainRange(new Extent(interval, extent.stripe()), range.moveEpoch()));
     }
 
     private static byte[] createKey(Arc range) {

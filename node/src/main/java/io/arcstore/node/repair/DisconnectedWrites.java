@@ -4,6 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.node.lifecycle.DurableReplica;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.Entry;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Saves the readable entries that follow a gap in a damaged log. No replica can apply them, and the next checkpoint deletes them.
  * Their files are pending: an accepted log loss keeps them, and a recovery from the other owners deletes them.
  *
- * <p>An accepted log loss also saves the logs of the replicas without a state machine, because it may discard them.
+ * <p>An override also saves the open transactions and the logs of the replicas without a state machine, because it may discard them.
  */
 final class DisconnectedWrites {
     private static final Logger LOGGER = LoggerFactory.getLogger(DisconnectedWrites.class);
@@ -79,8 +80,14 @@ final class DisconnectedWrites {
     private void saveUnappliedWrites() throws IOException {
         for (DurableReplica durable : replicas.listDurableReplicas()) {
             ArcReplica replica = replicas.find(durable.getId().arcId());
-            if (replica == null || replica.findMachine() == null) {
+            ArcStateMachine machine = replica == null ? null : replica.findMachine();
+            if (machine == null) {
                 saveSlices(durable.getId().arcId(), durable.listReadableSlices());
+            } else {
+                List<Mutation> mutations = new ArrayList<>();
+                UnappliedWrites.forEachOpenWrite(machine, mutations::addAll);
+                new MutationSaver(files, durable.getId().arcId(), scheduler.getWallClockMillis(), /* isPending= */ true)
+                        .saveEarlierMutations(mutations);
             }
         }
     }

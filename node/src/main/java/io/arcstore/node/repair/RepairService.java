@@ -29,6 +29,7 @@ public final class RepairService {
     private final Scrubber scrubber;
     private final SalvageProposer salvageProposer;
     private final DisconnectedWrites disconnectedWrites;
+    private final ArcRecreator recreator;
 
     public RepairService(
             NodeContext context,
@@ -51,6 +52,7 @@ public final class RepairService {
                 saver,
                 new ArcSalvage(context, owners));
         this.salvageProposer = new SalvageProposer(context, replicas);
+        this.recreator = new ArcRecreator(context, replicas);
         this.scrubber = new Scrubber(context, replicas, pages);
         this.disconnectedWrites = new DisconnectedWrites(replicas, savedFiles, context.scheduler());
     }
@@ -59,6 +61,7 @@ public final class RepairService {
         repairer.runMaintenance();
         salvageProposer.runMaintenance();
         disconnectedWrites.runMaintenance();
+        recreator.runMaintenance();
         scrubber.runMaintenance();
         checksumSource.releaseIdleCaptures();
     }
@@ -82,6 +85,7 @@ public final class RepairService {
         switch (request) {
             case RepairRequest.ReadIntervals read -> intervalSource.onRequest(read, responder);
             case RepairRequest.ComputeChecksum compute -> checksumSource.onRequest(compute, responder);
+            case RepairRequest.FindRetainedRange find -> responder.accept(recreator.answerRequest(find));
             case RepairRequest.ConfirmSplit _ -> responder.accept(new Response.Done());
             case RepairRequest.FreezeReplica freeze -> freezeReplica(freeze.arcId(), responder);
             case RepairRequest.CatchUpReplica catchUp ->

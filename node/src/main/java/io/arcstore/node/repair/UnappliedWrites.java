@@ -71,6 +71,7 @@ final class UnappliedWrites {
                     Command.BeginUnsealing _,
                     Command.SealInterval _,
                     Command.AdvanceVersion _,
+                    Command.RecoverArc _,
                     Command.SetFence _,
                     Command.SplitArc _,
                     Command.EvictResults _,

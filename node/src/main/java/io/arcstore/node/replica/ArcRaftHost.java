@@ -1,14 +1,17 @@
 package io.arcstore.node.replica;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
 import io.arcstore.protocol.NodeHealth;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
+import io.arcstore.raft.Membership;
 import io.arcstore.raft.NodeSpeed;
 import io.arcstore.raft.PeerState;
 import io.arcstore.raft.RaftHost;
@@ -16,6 +19,7 @@ import io.arcstore.raft.RaftMessage;
 import io.arcstore.raft.Urgency;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the Raft instance of one replica to the services that all replicas of the node share. */
 final class ArcRaftHost implements RaftHost {
@@ -112,6 +116,23 @@ final class ArcRaftHost implements RaftHost {
     @Override
     public void confirmInvolvedNodes(Runnable onCurrent) {
         replicas.getEnvironment().confirmTopology(replica.getArcId(), () -> runUnlessClosed(onCurrent));
+    }
+
+    @Override
+    public @Nullable Membership findPlacedMembership() {
+        Placement placement = replica.findPlacement();
+        return placement == null
+                ? null
+                : Membership.createInitial(
+                        placement.arc().moveEpoch(), placement.arc().owners());
+    }
+
+    @Override
+    public byte @Nullable [] createRecoveryCommand() {
+        // The version of the controller is the epoch, and ControllerStore records its recoveries.
+        return replica.getArcId() == Arc.CONTROLLER_ID
+                ? null
+                : Command.CODEC.encode(RecoveryCommands.createSupported(replica, context));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.arcstore.node.replica;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
 import io.arcstore.model.Move;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
@@ -432,6 +433,11 @@ public final class ArcReplica {
             List.copyOf(raft.getFollowerIds()).forEach(raft::contactFollower);
         }
         startChildArcs(applied, command);
+        Extent released = command instanceof Command.RecoverArc ? applied.findReleasedExtent() : null;
+        if (released != null) {
+            replicas.getRetainedRanges().retainRange(released, durable.getMinEpoch(), applied.getState());
+            applied.register(context.store().getUsage(arcId));
+        }
         if (command instanceof Command.BeginComparison) {
             replicas.getEnvironment().onComparisonBegun(applied);
         }
@@ -483,7 +489,8 @@ public final class ArcReplica {
         abortSnapshot();
         if (machine != null) {
             machine.deleteState();
-            replicas.getRetainedRanges().retainRange(machine.getArc().extent(), durable.getMinEpoch());
+            replicas.getRetainedRanges()
+                    .retainRange(machine.getArc().extent(), durable.getMinEpoch(), machine.getState());
         }
         machine = null;
         applier = null;
@@ -515,7 +522,17 @@ public final class ArcReplica {
             return;
         }
         Split split = placement.split();
-        if (placement.isFencePending(current.getArc())) {
+        if (placement.arc().splitEpoch() > current.getArc().splitEpoch()
+                && placement.arc().revision() > current.getArc().revision()
+                && isApplied()
+                && RecoveryCommands.isEnabled(context)) {
+            // The topology has a split that the election did not know to be lost.
+            isPlacementOperationProposed = true;
+            propose(
+                    Entry.ALL_KEYS,
+                    RecoveryCommands.createSupported(this, context),
+                    _ -> isPlacementOperationProposed = false);
+        } else if (placement.isFencePending(current.getArc())) {
             isPlacementOperationProposed = true;
             propose(
                     Entry.ALL_KEYS,

@@ -62,6 +62,7 @@ public final class ReplicaRegistry {
     private boolean isLogLossAccepted;
     private boolean isRollbackAccepted;
     private long lostNodesDeadlineNanos;
+    private long logLossDeadlineNanos;
 
     public ReplicaRegistry(NodeContext context, ReplicaEnvironment environment) {
         this.context = context;
@@ -249,11 +250,25 @@ public final class ReplicaRegistry {
     }
 
     public void declareNodesLost(List<String> nodeIds, boolean acceptsLogLoss) {
-        isLogLossAccepted = acceptsLogLoss;
+        if (acceptsLogLoss) {
+            isLogLossAccepted = true;
+            logLossDeadlineNanos = context.getNanos() + LOST_NODES_NANOS;
+        }
         isRollbackAccepted = true;
         lostNodes = nodeIds;
         lostNodesDeadlineNanos = context.getNanos() + LOST_NODES_NANOS;
         getAll().forEach(ArcReplica::markDirty);
+    }
+
+    /** Opens a replica with an empty log for an arc that has no state here, if it can. An override has saved the entries. */
+    public @Nullable ArcReplica openWithoutEntries(long arcId) {
+        ArcReplica replica = replicas.containsKey(arcId) ? replicas.get(arcId) : createEmptyReplica(arcId);
+        if (replica == null) {
+            return null;
+        }
+        deleteReplica(replica);
+        lifecycle.discardEntries(arcId);
+        return createEmptyReplica(arcId);
     }
 
     public void processDirtyReplicas() {
@@ -285,16 +300,16 @@ public final class ReplicaRegistry {
         return environment;
     }
 
-    List<String> getLostNodes() {
+    public List<String> getLostNodes() {
         return context.getNanos() - lostNodesDeadlineNanos < 0 ? lostNodes : List.of();
     }
 
-    boolean isRollbackAccepted() {
+    public boolean isRollbackAccepted() {
         return isRollbackAccepted && context.getNanos() - lostNodesDeadlineNanos < 0;
     }
 
-    boolean isLogLossAccepted() {
-        return isLogLossAccepted && context.getNanos() - lostNodesDeadlineNanos < 0;
+    public boolean isLogLossAccepted() {
+        return isLogLossAccepted && context.getNanos() - logLossDeadlineNanos < 0;
     }
 
     void markDirty(ArcReplica replica) {
@@ -388,8 +403,7 @@ public final class ReplicaRegistry {
     private void discardUnconnectedLogs() {
         for (ArcReplica replica : getAll()) {
             if (replica.findOccupiedArc() == null && replica.getRaft().isBlockedByLogLoss()) {
-                deleteReplica(replica);
-                lifecycle.discardEntries(replica.getArcId());
+                openWithoutEntries(replica.getArcId());
             }
         }
     }

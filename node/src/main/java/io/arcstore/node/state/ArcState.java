@@ -4,6 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.raft.Membership;
+import io.arcstore.raft.RaftLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,21 +20,32 @@ public record ArcState(
         List<Arc> lastSplitChildren,
         Transactions transactions,
         @OptionalField(1) @Since(5) OutcomeTracker.@Nullable State outcomes,
-        @OptionalField(7) @Since(6) List<Long> keyTickIndexes) {
+        @OptionalField(7) @Since(6) List<Long> keyTickIndexes,
+        @OptionalField(13) @Since(6) long pendingVersionGap) {
     /** Returns the state of an arc that is created with the cluster. */
     public static ArcState createInitial(Arc arc) {
+        return createWithoutEntries(arc, 1, 1);
+    }
+
+    /** Returns the state of an arc that is created again, because no owner has one. */
+    public static ArcState createAfterLoss(Arc arc, long lastVersion) {
+        return createWithoutEntries(arc, RaftLog.RECREATED_TERM, lastVersion);
+    }
+
+    private static ArcState createWithoutEntries(Arc arc, long term, long lastVersion) {
         return new ArcState(
                 arc,
                 Membership.createInitial(arc.moveEpoch(), arc.owners()),
                 arc.firstIndex(),
-                1,
-                1,
+                term,
+                lastVersion,
                 0,
                 0,
                 List.of(),
                 Transactions.NONE,
                 arc.id() == Arc.CONTROLLER_ID ? null : OutcomeTracker.State.INITIAL,
-                List.of());
+                List.of(),
+                0);
     }
 
     /** Returns the first states of the child arcs if the last applied entry has split the arc, or else none. */
@@ -51,7 +63,8 @@ public record ArcState(
                         List.of(),
                         transactions,
                         outcomes == null ? null : outcomes.createChildState(inheritsOutcomes),
-                        keyTickIndexes))
+                        keyTickIndexes,
+                        pendingVersionGap))
                 .toList();
     }
 }

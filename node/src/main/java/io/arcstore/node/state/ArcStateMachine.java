@@ -56,9 +56,13 @@ public final class ArcStateMachine {
     private long appliedIndex;
     private long appliedTerm;
     private long lastVersion;
+
+    /** The versions to skip when the fence opens, since none may change behind it. */
+    private long pendingVersionGap;
     /** Counts the applied changes of the descriptor and the membership, after which a read must be confirmed again. */
     private long changeCount;
 
+    private @Nullable Extent releasedExtent;
     private boolean isStoreScheduled;
     private boolean isDeleted;
 
@@ -79,6 +83,7 @@ public final class ArcStateMachine {
         this.appliedIndex = state.appliedIndex();
         this.appliedTerm = state.appliedTerm();
         this.lastVersion = state.lastVersion();
+        this.pendingVersionGap = state.pendingVersionGap();
         this.outcomes = new OutcomeTracker(arc.id(), state.outcomes());
         this.transactionRules = new TransactionRules(this, state.transactions());
     }
@@ -95,7 +100,8 @@ public final class ArcStateMachine {
                 lastSplitChildren,
                 getTransactions(),
                 outcomes.getState(),
-                results.getKeyClock().getTickIndexes());
+                results.getKeyClock().getTickIndexes(),
+                pendingVersionGap);
     }
 
     public Arc getArc() {
@@ -140,7 +146,7 @@ public final class ArcStateMachine {
         transactionRules.setSeals(seals);
     }
 
-    /** Returns an upper bound of the log index at which this arc last decided to commit a transaction. */
+    /** Returns an upper bound of the {@linkplain Transactions#toNumber number} of the entry that last decided a transaction. */
     public long getLastDecisionIndex() {
         return transactionRules.getLastDecisionIndex();
     }
@@ -156,6 +162,11 @@ public final class ArcStateMachine {
     /** Returns the version of the last write. It changes whenever a document does. */
     public long getLastVersion() {
         return lastVersion;
+    }
+
+    /** Returns what the {@link Command.RecoverArc} that was just applied has ceded to the children of a lost split, or null. */
+    public @Nullable Extent findReleasedExtent() {
+        return releasedExtent;
     }
 
     public long getChangeCount() {
@@ -244,6 +255,7 @@ public final class ArcStateMachine {
                 }
                 case Command.BeginComparison _, Command.RecordSalvage _ -> new Outcome.Completed();
                 case Command.AdvanceVersion advance -> advanceVersion(advance);
+                case Command.RecoverArc recovery -> applyRecovery(recovery);
                 case SetFence setFence -> applyFence(setFence.fence());
                 case SplitArc splitArc -> applySplit(splitArc.split(), workingSet);
                 case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);
@@ -465,9 +477,32 @@ public final class ArcStateMachine {
         return new Outcome.Applied(lastVersion);
     }
 
+    private Outcome applyRecovery(Command.RecoverArc recovery) {
+        Extent previousExtent = arc.extent();
+        if (recovery.placedArc().revision() > arc.revision()) {
+            arc = recovery.placedArc();
+        }
+        Interval released = new Interval(
+                arc.extent().interval().end(), previousExtent.interval().end());
+        releasedExtent = released.isEmpty() ? null : new Extent(released, previousExtent.stripe());
+        pendingVersionGap += recovery.versionGap();
+        skipPendingVersions();
+        transactionRules.recover(recovery.timeMillis(), releasedExtent != null);
+        changeCount++;
+        return new Outcome.Completed();
+    }
+
+    private void skipPendingVersions() {
+        if (!arc.fence().isClosed()) {
+            lastVersion += pendingVersionGap;
+            pendingVersionGap = 0;
+        }
+    }
+
     private Outcome applyFence(Fence fence) {
         if (fence.epoch() > arc.fence().epoch() && !getTransactions().isOpen()) {
             arc = arc.withFence(fence);
+            skipPendingVersions();
             changeCount++;
         }
         return new Outcome.Completed();

@@ -1,5 +1,6 @@
 package io.arcstore.node.state;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
@@ -69,13 +70,18 @@ public sealed interface Command {
     @Tag(61968)
     record BeginTransaction(long timeMillis, List<Request.Write> writes) implements Command {}
 
-    /** On a participant: evaluates its part of a transaction, and locks the root until {@link FinishTransaction}. */
+    /**
+     * On a participant: evaluates its part of a transaction, and locks the root until {@link FinishTransaction}.
+     *
+     * @param abortsEarlier whether it aborts a prepared transaction with a lower number, whose end a loss of entries has erased
+     */
     @Tag(53310)
     record PrepareTransaction(
             TransactionId id,
             Extent extent,
             List<List<Mutation>> writes,
-            @OptionalField(1) @Since(6) List<TransactionKey> keys)
+            @OptionalField(1) @Since(6) List<TransactionKey> keys,
+            @OptionalField(2) @Since(6) boolean abortsEarlier)
             implements Command {}
 
     /** On the coordinator arc: evaluates its own part and decides, given the combined vote of the participants. */
@@ -105,6 +111,14 @@ public sealed interface Command {
     /** Makes every later version exceed {@code minVersion}, if the arc still has {@code extent}. */
     @Tag(21320)
     record AdvanceVersion(Extent extent, long minVersion) implements Command {}
+
+    /**
+     * Follows a possible loss of committed entries, so that nobody trusts a number or a promise from them. It skips
+     * {@code versionGap} versions, adopts {@code placedArc} if that descriptor is newer, and runs {@link TransactionRules#recover}.
+     */
+    @Tag(1310)
+    @Since(6)
+    record RecoverArc(Arc placedArc, long versionGap, long timeMillis) implements Command {}
 
     /** Makes the ascending {@code outcomes} of earlier entries durable; see {@link OutcomeTracker}. */
     @Tag(1301)

@@ -56,7 +56,9 @@ record SalvageReplay(
     /** Returns false if the leader that logged {@code command} at {@code term} and {@code index} had other documents than this replica. */
     boolean permitsCommand(long term, long index, Command command) {
         return isUnlogged()
-                ? isOwnEntry(command) || !new LogPosition(term, index).isAfter(logEnd)
+                ? isOwnEntry(command)
+                        || command instanceof Command.RecoverArc
+                        || !new LogPosition(term, index).isAfter(logEnd)
                 : !(command instanceof Command.RecordSalvage);
     }
 

@@ -2,6 +2,7 @@ package io.arcstore.node.state;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.PositionCodec;
 import io.arcstore.node.state.Command.DecideTransaction;
 import io.arcstore.node.state.Command.FinishTransaction;
 import io.arcstore.node.state.Command.ForgetTransaction;
@@ -37,17 +38,23 @@ import org.jspecify.annotations.Nullable;
 final class TransactionRules {
     private static final int MAX_PREPARED_GROWTH_BYTES = 64 << 10;
 
+    /** Exceeds the number of entries that an arc can lose. */
+    private static final long MIN_NUMBER_GAP = 1L << 40;
+
+    private static final long NUMBERS_PER_MILLISECOND = 1 << 20;
+    private static final long MAX_TIME_MILLIS = 1L << 42;
+
     private final ArcStateMachine machine;
     private Transactions transactions;
     private Seals seals = Seals.NONE;
 
-    /** At least the index of the last decision that committed. It is not stored, so replicas can differ in it. */
+    /** At least the {@linkplain Transactions#toNumber number} of the entry of the last decision. It is not stored, so replicas can differ in it. */
     private long lastDecisionIndex;
 
     TransactionRules(ArcStateMachine machine, Transactions transactions) {
         this.machine = machine;
         this.transactions = transactions;
-        this.lastDecisionIndex = machine.getAppliedIndex();
+        this.lastDecisionIndex = transactions.toNumber(machine.getAppliedIndex());
     }
 
     Transactions getTransactions() {
@@ -97,7 +104,8 @@ final class TransactionRules {
         Mutation check = new Mutation(Mutation.Kind.CHECK, begin.position(), new byte[0], Mutation.ANY_VERSION);
         Request.Write write = new Request.Write(
                 arc.id(), arc.getEpoch(), new RequestId(0, -index), index, false, true, begin.root(), List.of(check));
-        setCoordinated(new Coordinated(new TransactionId(begin.root(), index), List.of(write), null));
+        setCoordinated(
+                new Coordinated(new TransactionId(begin.root(), transactions.toNumber(index)), List.of(write), null));
         return new Outcome.Completed();
     }
 
@@ -118,7 +126,8 @@ final class TransactionRules {
             outcomes.add(early == null ? new Outcome.Blocked() : early);
         }
         if (!members.isEmpty()) {
-            setCoordinated(new Coordinated(new TransactionId(members.getFirst().root(), index), members, null));
+            setCoordinated(new Coordinated(
+                    new TransactionId(members.getFirst().root(), transactions.toNumber(index)), members, null));
         }
         return new Outcome.PerWrite(outcomes);
     }
@@ -131,7 +140,11 @@ final class TransactionRules {
         if (prepared != null && prepared.id().equals(prepare.id())) {
             return new Outcome.Voted(prepared.prepareResult());
         }
-        if (prepared != null || transactions.isFinished(prepare.id())) {
+        // The coordinator arc runs one transaction at a time, so it will never finish an earlier one.
+        boolean isVacant = prepared == null
+                || (prepare.abortsEarlier()
+                        && prepared.id().number() < prepare.id().number());
+        if (!isVacant || transactions.isFinished(prepare.id())) {
             return new Outcome.Refused(
                     ErrorCode.INVALID_REQUEST, "transaction " + prepare.id().number() + " is over", false);
         }
@@ -153,7 +166,9 @@ final class TransactionRules {
                         prepareResult,
                         choosePreparedForm(prepare.writes(), evaluation.effects(), workingSet.hasMetMark()),
                         prepare.keys()),
-                transactions.lastFinished());
+                transactions.lastFinished(),
+                transactions.numberOffset(),
+                null);
         return new Outcome.Voted(prepareResult);
     }
 
@@ -173,9 +188,8 @@ final class TransactionRules {
         PrepareResult prepareResult = decide.prepareResult().combine(createVote(evaluation, keys));
         Decision decision = new Decision(
                 MutationEvaluator.countValidWrites(writes, prepareResult.failure()), prepareResult.lastVersion() + 1);
-        if (decision.committedCount() > 0) {
-            lastDecisionIndex = machine.getAppliedIndex() + 1;
-        }
+        // An abort counts too, because it also unlocks a recovered participant.
+        lastDecisionIndex = transactions.toNumber(machine.getAppliedIndex() + 1);
         // Behind a closed fence the transaction only unseals a participant, and the version of this arc must not
         // change.
         if (!machine.getArc().fence().isClosed()) {
@@ -213,8 +227,40 @@ final class TransactionRules {
             applyCommitted(effects, finish.decision(), workingSet);
             recordKeys(prepared.keys(), finish.decision());
         }
-        transactions = new Transactions(transactions.coordinated(), null, finish.id());
+        transactions = new Transactions(
+                transactions.coordinated(),
+                null,
+                finish.id(),
+                transactions.numberOffset(),
+                transactions.recoveredRoot());
         return new Outcome.Completed();
+    }
+
+    /**
+     * Follows a possible loss of entries. It ends a transaction that they may have decided, moves the numbers beyond theirs, and
+     * locks the root inside which the arc starts. The clock separates the numbers from those of a recovery that was itself lost.
+     *
+     * @param hasLostSplit whether a lost entry has split the arc, before which every transaction had ended
+     */
+    void recover(long timeMillis, boolean hasLostSplit) {
+        Coordinated open = transactions.coordinated();
+        if (open != null && !open.isDecided()) {
+            PrepareResult.Failure failure = new PrepareResult.Failure(
+                    -1,
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "arc " + machine.getArc().id() + " has lost the outcome of the write");
+            open.writes().forEach(write -> machine.recordFailure(write.id(), timeMillis, failure));
+        }
+        transactions = new Transactions(
+                open != null && open.isDecided() && !hasLostSplit ? open : null,
+                transactions.prepared(),
+                transactions.lastFinished(),
+                Math.max(
+                        transactions.numberOffset() + MIN_NUMBER_GAP,
+                        Math.clamp(timeMillis, 0, MAX_TIME_MILLIS) * NUMBERS_PER_MILLISECOND),
+                PositionCodec.findEnclosingRoot(
+                        machine.getArc().extent().interval().start()));
+        lastDecisionIndex = transactions.toNumber(machine.getAppliedIndex() + 1);
     }
 
     Outcome forget(ForgetTransaction forget) {
@@ -287,6 +333,11 @@ final class TransactionRules {
     }
 
     private void setCoordinated(@Nullable Coordinated coordinated) {
-        transactions = new Transactions(coordinated, transactions.prepared(), transactions.lastFinished());
+        transactions = new Transactions(
+                coordinated,
+                transactions.prepared(),
+                transactions.lastFinished(),
+                transactions.numberOffset(),
+                transactions.recoveredRoot());
     }
 }

@@ -1,5 +1,6 @@
 package io.arcstore.node.state;
 
+import io.arcstore.model.Position;
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.protocol.Decision;
@@ -18,12 +19,16 @@ import org.jspecify.annotations.Nullable;
  * one root at most, so it takes part in one transaction at a time.
  *
  * @param lastFinished makes a delayed prepare harmless
+ * @param numberOffset separates the transaction numbers of this arc from those in entries that it has lost
+ * @param recoveredRoot a root that stays locked here until its next transaction, because its readers may rely on lost seals
  */
 public record Transactions(
         @Nullable Coordinated coordinated,
         @Nullable Prepared prepared,
-        @Nullable TransactionId lastFinished) {
-    public static final Transactions NONE = new Transactions(null, null, null);
+        @Nullable TransactionId lastFinished,
+        @OptionalField(1) @Since(6) long numberOffset,
+        @OptionalField(2) @Since(6) @Nullable Position recoveredRoot) {
+    public static final Transactions NONE = new Transactions(null, null, null, 0, null);
 
     /** A transaction on its coordinator arc. Its {@code writes} take effect in order, each atomically. */
     public record Coordinated(
@@ -84,13 +89,22 @@ public record Transactions(
     }
 
     public boolean isOpen() {
-        return coordinated != null || prepared != null;
+        return coordinated != null || findLockedRoot() != null;
+    }
+
+    /** Converts a log index into a number that increases also across a loss of entries. */
+    public long toNumber(long index) {
+        return numberOffset + index;
+    }
+
+    public @Nullable Position findLockedRoot() {
+        return prepared == null ? recoveredRoot : prepared.id().root();
     }
 
     /** Returns whether reads and writes of a root must wait, because a transaction may already be visible elsewhere. */
     public boolean isLocked(long rootHash) {
-        return prepared != null
-                && (rootHash == Entry.ALL_KEYS || prepared.id().root().getRootHash() == rootHash);
+        Position root = findLockedRoot();
+        return root != null && (rootHash == Entry.ALL_KEYS || root.getRootHash() == rootHash);
     }
 
     boolean isFinished(TransactionId id) {

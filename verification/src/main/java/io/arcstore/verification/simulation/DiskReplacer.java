@@ -72,7 +72,11 @@ final class DiskReplacer {
                     .anyMatch(
                             replica -> replica.getRaft().isBlockedByLogLoss() && hasEmptyReplica(replica.getArcId()))) {
                 cluster.getEnvironment().coverage().increment("log_losses_accepted");
-                cluster.getOperator().callNode(nodeId, new Request.DeclareNodesLost(List.of(), true));
+                // Like the command, it tells every node, because each must save its readable writes first.
+                cluster.getNodeIds()
+                        .forEach(calledId -> cluster.getOperator()
+                                .callNode(calledId, new Request.DeclareNodesLost(List.of(), true)));
+                break;
             }
         }
         cluster.getEnvironment().events().schedule(3 * SECOND, this::acceptUnverifiableLosses);

@@ -24,10 +24,12 @@ public final class ClusterChecker {
     private final SimulatedCluster cluster;
     private final ConsensusMonitor consensusMonitor = new ConsensusMonitor();
     private final DurabilityMonitor durabilityMonitor;
+    private final WriteMonitor writeMonitor;
 
     private ClusterChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.durabilityMonitor = new DurabilityMonitor(cluster);
+        this.writeMonitor = new WriteMonitor(cluster);
     }
 
     /** Starts the continuous checks of consensus, epochs, drain and resume. */
@@ -44,7 +46,7 @@ public final class ClusterChecker {
             durabilityMonitor.observeTopology(nodeId, topology);
             deletionMonitor.observeTopology(nodeId, topology);
         });
-        WriteMonitor writeMonitor = new WriteMonitor(cluster);
+        WriteMonitor writeMonitor = checker.writeMonitor;
         cluster.getNetwork().addCallObserver(writeMonitor::observeCall);
         writeMonitor.pollFences();
         return checker;
@@ -54,6 +56,7 @@ public final class ClusterChecker {
     public void allowLostCommits() {
         consensusMonitor.forgetCommittedEntries();
         durabilityMonitor.forgetPromises();
+        writeMonitor.forgetFencedVersions();
     }
 
     /** Waits until the cluster is healthy and its replicas are identical. No fault or load may be active. */

@@ -62,6 +62,10 @@ final class WriteMonitor {
         cluster.getEnvironment().events().schedule(POLL_INTERVAL_NANOS, this::pollFences);
     }
 
+    void forgetFencedVersions() {
+        fencedVersions.clear();
+    }
+
     private void checkFence(ArcReplica replica) {
         ArcStateMachine machine = replica.findMachine();
         if (machine != null && machine.getArc().fence().isClosed()) {

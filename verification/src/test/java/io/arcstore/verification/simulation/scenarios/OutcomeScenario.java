@@ -59,7 +59,8 @@ abstract class OutcomeScenario extends Scenario {
                 state.lastSplitChildren(),
                 state.transactions(),
                 /* outcomes= */ null,
-                state.keyTickIndexes());
+                state.keyTickIndexes(),
+                state.pendingVersionGap());
         putMetadataOnOwners(
                 MetadataKind.ARC_STATE.createKey(ARC_ID, 0),
                 Codec.of(ArcState.class).encode(withoutOutcomes));
