@@ -28,7 +28,8 @@ final class OwnerRepair {
             // The successor inherits the peers, so the replicas of a replaced node wait for it unless it has failed.
             String successorId = replacements.get(donor.getId());
             if (donor.isEvacuating && (successorId == null || !isAvoided(layout.getNode(successorId)))) {
-                List.copyOf(donor.copysets).forEach(copyset -> replaceOwner(copyset, donor, Integer.MAX_VALUE));
+                List.copyOf(donor.copysets)
+                        .forEach(copyset -> replaceOwner(copyset, donor, findMaxConflicts(copyset, donor)));
             }
         }
     }
@@ -66,6 +67,20 @@ final class OwnerRepair {
                 layout.setOwners(arc, owners);
             }
         }
+    }
+
+    /** An available donor keeps its replica until a node that is down can take it, if any other would share a zone or machine. */
+    private int findMaxConflicts(Copyset copyset, PlannedNode donor) {
+        if (!donor.isAvailable) {
+            return Integer.MAX_VALUE;
+        }
+        return Math.max(
+                copyset.countConflicts(donor, donor),
+                layout.nodes.stream()
+                        .filter(node -> !node.isAvailable && !node.member.isLeaving() && !copyset.hasOwner(node))
+                        .mapToInt(node -> copyset.countConflicts(node, donor))
+                        .min()
+                        .orElse(Integer.MAX_VALUE));
     }
 
     private static boolean isAvoided(PlannedNode node) {

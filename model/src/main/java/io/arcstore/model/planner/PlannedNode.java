@@ -12,6 +12,8 @@ final class PlannedNode {
     final int machineIndex;
     /** Whether the node is leaving or has failed, so that it must lose all replicas. */
     final boolean isEvacuating;
+
+    final boolean isAvailable;
     /** Whether the node may gain replicas and leaderships. */
     final boolean isEligible;
     /** The number of arcs shared with each other node, by node index. */
@@ -35,7 +37,9 @@ final class PlannedNode {
         this.zoneIndex = zoneIndex;
         this.machineIndex = machineIndex;
         this.isEvacuating = member.isLeaving() || input.failedNodeIds().contains(member.id());
-        this.isEligible = !isEvacuating && !input.avoidedNodeIds().contains(member.id());
+        this.isAvailable = !input.failedNodeIds().contains(member.id())
+                && !input.avoidedNodeIds().contains(member.id());
+        this.isEligible = isAvailable && !member.isLeaving();
         this.capacityBytes = input.capacityBytes().getOrDefault(member.id(), Long.MAX_VALUE);
         this.sharedArcCounts = new int[nodeCount];
     }

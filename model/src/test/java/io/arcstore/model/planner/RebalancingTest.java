@@ -167,6 +167,23 @@ class RebalancingTest {
                 .containsEntry("n2", bytesBefore.get("n2"));
     }
 
+    @Test
+    void removalWaitsWhileTheRestOfItsZoneIsDown() {
+        for (Set<String> failedIds : List.of(Set.<String>of(), Set.of("n4"))) {
+            ClusterModel cluster = new ClusterModel(6, 3);
+            cluster.updateMember("n1", 1, true);
+
+            cluster.completePlan(Planner.plan(
+                    cluster.getTopology(),
+                    new PlanInput(cluster.loads, Map.of(), failedIds, Set.of("n4"), Map.of(), true)));
+            assertThat(cluster.countLeastDistinct(Member::zone)).isEqualTo(3);
+
+            cluster.runUntilStable();
+            assertThat(cluster.countLeastDistinct(Member::zone)).isEqualTo(3);
+            assertThat(cluster.getDataArcs()).noneMatch(arc -> arc.owners().contains("n1"));
+        }
+    }
+
     private ClusterModel createFilledCluster() {
         ClusterModel cluster = new ClusterModel(24, 1).fillArcs(1e10, 20_000, 0.2, random);
         cluster.runUntilStable();
