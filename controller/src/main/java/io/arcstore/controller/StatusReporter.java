@@ -111,6 +111,8 @@ public final class StatusReporter {
                 replica.isDamaged(),
                 replica.isUnrepairable(),
                 replica.isBlockedByLogLoss(),
-                replica.isBlockedByOldCopies());
+                replica.isBlockedByOldCopies(),
+                replica.isCatchingUp(),
+                replica.laggingFollowerIds());
     }
 }

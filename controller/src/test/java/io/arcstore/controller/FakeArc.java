@@ -68,7 +68,9 @@ final class FakeArc {
                 false,
                 false,
                 false,
-                false);
+                false,
+                false,
+                List.of());
     }
 
     private List<String> getLiveVoters(Set<String> downNodes) {

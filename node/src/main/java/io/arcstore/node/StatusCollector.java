@@ -49,11 +49,11 @@ final class StatusCollector {
                 context.topology().hasUnflushedTokens());
     }
 
-    /** Counts what is left to delete, and 1 for a replica without a state: only {@link Backlog} knows its size. */
+    /** Counts what is left to delete, and 1 for a replica that is catching up: only {@link Backlog} knows its size. */
     private long getBacklogRecords(ArcReplica replica, ReplicaStatus status) {
         if (replicas.isUnplaced(replica)) {
             return Math.max(1, status.usage().documentCount());
         }
-        return replica.findMachine() == null ? 1 : 0;
+        return status.isCatchingUp() ? 1 : 0;
     }
 }

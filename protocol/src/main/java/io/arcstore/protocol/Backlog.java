@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -40,11 +41,11 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
                         placement, documentCounts.getOrDefault(placement.arc().id(), new TreeMap<>()), records);
             }
         }
+        Map<Long, Set<String>> laggingNodeIds = ReplicaStatus.findLaggingNodeIds(statuses);
         for (Response.NodeStatus status : statuses) {
-            if (status.backlogRecords() > 0) {
-                records.merge(status.nodeId(), countMissingDocuments(status, documentCounts), Long::sum);
-                records.merge(status.nodeId(), status.backlogRecords(), Math::max);
-            }
+            records.merge(status.nodeId(), countMissingDocuments(status, documentCounts, laggingNodeIds), Long::sum);
+            records.merge(status.nodeId(), status.backlogRecords(), Math::max);
+            records.remove(status.nodeId(), 0L);
         }
         for (Member member : topology.getCluster().members()) {
             if (member.isLeaving()) {
@@ -81,15 +82,20 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
         }
     }
 
-    /** Counts what a node has still to copy of the arcs that it already owns, as after a start on an empty disk. */
-    private static long countMissingDocuments(Response.NodeStatus status, Map<Long, Map<String, Long>> documentCounts) {
+    /** Counts what a node has still to copy of the arcs that it already owns, as after an outage. */
+    private static long countMissingDocuments(
+            Response.NodeStatus status,
+            Map<Long, Map<String, Long>> documentCounts,
+            Map<Long, Set<String>> laggingNodeIds) {
         long missingCount = 0;
         for (ReplicaStatus replica : status.replicas()) {
-            if (!replica.isVoter() && replica.arc().owners().contains(status.nodeId())) {
+            if (laggingNodeIds.getOrDefault(replica.arc().id(), Set.of()).contains(status.nodeId())
+                    && replica.arc().owners().contains(status.nodeId())) {
                 Collection<Long> counts = documentCounts
                         .getOrDefault(replica.arc().id(), new TreeMap<>())
                         .values();
-                missingCount += Collections.max(counts) - replica.usage().documentCount();
+                missingCount +=
+                        Math.max(1, Collections.max(counts) - replica.usage().documentCount());
             }
         }
         return missingCount;

@@ -3,7 +3,12 @@ package io.arcstore.protocol;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Usage;
 import io.arcstore.model.format.OptionalField;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param isUnrepairable whether no other owner has an intact copy of some of those
  * @param isBlockedByLogLoss whether the arc has no leader because a majority of its owners has lost log entries
  * @param isBlockedByOldCopies whether the arc has no leader because each owner has an old copy of its disk, or an empty one
+ * @param isCatchingUp whether the replica still has to receive a snapshot or committed entries, or cannot know yet
+ * @param laggingFollowerIds on a leader, the followers to which it has yet to send a backlog
  */
 public record ReplicaStatus(
         Arc arc,
@@ -35,4 +42,22 @@ public record ReplicaStatus(
         @OptionalField(11) boolean isDamaged,
         @OptionalField(12) boolean isUnrepairable,
         @OptionalField(13) boolean isBlockedByLogLoss,
-        @OptionalField(17) boolean isBlockedByOldCopies) {}
+        @OptionalField(17) boolean isBlockedByOldCopies,
+        @OptionalField(41) boolean isCatchingUp,
+        @OptionalField(42) List<String> laggingFollowerIds) {
+    /** Returns by arc id the nodes whose replica is behind, according to itself or to a leader. */
+    static Map<Long, Set<String>> findLaggingNodeIds(Collection<Response.NodeStatus> statuses) {
+        Map<Long, Set<String>> nodeIdsByArcId = new HashMap<>();
+        for (Response.NodeStatus status : statuses) {
+            for (ReplicaStatus replica : status.replicas()) {
+                Set<String> nodeIds =
+                        nodeIdsByArcId.computeIfAbsent(replica.arc().id(), arcId -> new HashSet<>());
+                nodeIds.addAll(replica.laggingFollowerIds());
+                if (replica.isCatchingUp()) {
+                    nodeIds.add(status.nodeId());
+                }
+            }
+        }
+        return nodeIdsByArcId;
+    }
+}

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Whether a set of nodes can be stopped now. A replica that is still recovering from a restart does not count, so the
+ * Whether a set of nodes can be stopped now. A replica that is still recovering or catching up does not count, so the
  * answer also tells a rolling restart when to go on.
  *
  * @param arcIdsWithoutMajority the arcs on those nodes that would be left without a majority of live voters
@@ -27,10 +27,14 @@ public record StopSafety(List<Long> arcIdsWithoutMajority) {
                 .flatMap(status -> status.replicas().stream())
                 .filter(replica -> !replica.liveVoters().isEmpty())
                 .collect(Collectors.groupingBy(replica -> replica.arc().id()));
+        Map<Long, Set<String>> laggingNodeIds = ReplicaStatus.findLaggingNodeIds(statuses);
         return new StopSafety(topology.getPlacements().stream()
                 .filter(row -> row.getInvolvedNodes().stream().anyMatch(stoppedNodeIds::contains))
                 .filter(row -> !keepsMajority(
-                        row, leadersByArcId.getOrDefault(row.arc().id(), List.of()), remainingNodeIds))
+                        row,
+                        leadersByArcId.getOrDefault(row.arc().id(), List.of()),
+                        remainingNodeIds,
+                        laggingNodeIds.getOrDefault(row.arc().id(), Set.of())))
                 .map(row -> row.arc().id())
                 .toList());
     }
@@ -47,13 +51,15 @@ public record StopSafety(List<Long> arcIdsWithoutMajority) {
     }
 
     /** Checks every node that claims to lead, and the owners after a pending move, which can complete at any time. */
-    private static boolean keepsMajority(Placement row, List<ReplicaStatus> leaders, Set<String> remainingNodeIds) {
+    private static boolean keepsMajority(
+            Placement row, List<ReplicaStatus> leaders, Set<String> remainingNodeIds, Set<String> laggingNodeIds) {
         return !leaders.isEmpty()
                 && hasMajority(row.getTargetOwners(), remainingNodeIds::contains)
                 && leaders.stream()
                         .allMatch(leader -> hasMajority(
                                 leader.arc().owners(),
                                 nodeId -> remainingNodeIds.contains(nodeId)
+                                        && !laggingNodeIds.contains(nodeId)
                                         && leader.liveVoters().contains(nodeId)));
     }
 

@@ -13,6 +13,8 @@ final class Follower {
 
     private long acknowledgedIndex;
     private long retainIndex;
+    /** The commit index of the last append. A new instance may have missed any number of entries. */
+    private long leaderCommitIndex = Long.MAX_VALUE;
 
     Follower(RaftNode replica) {
         this.replica = replica;
@@ -23,12 +25,22 @@ final class Follower {
         return retainIndex;
     }
 
+    boolean isCatchingUp() {
+        return log.getCommitIndex() < leaderCommitIndex;
+    }
+
+    /** A leader has every committed entry. */
+    void onElected() {
+        leaderCommitIndex = 0;
+    }
+
     void onNewTerm() {
         verifiedIndex = 0;
         acknowledgedIndex = 0;
     }
 
     void onAppend(String leaderId, Append append) {
+        leaderCommitIndex = append.commitIndex();
         long previousIndex = append.previousIndex();
         if (!replica.hasState() || log.getTerm(previousIndex) != append.previousTerm()) {
             reject(leaderId, append);

@@ -86,6 +86,13 @@ final class Leader {
                 .toList();
     }
 
+    List<String> getLaggingFollowerIds() {
+        return followers.entrySet().stream()
+                .filter(entry -> entry.getValue().isLagging())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     Collection<String> getFollowerIds() {
         return followers.keySet();
     }

@@ -115,6 +115,11 @@ final class Progress {
         return !isProbing && !isPaced && countMissedBytes() <= MAX_UNPACED_BYTES;
     }
 
+    /** Returns whether the node needs a snapshot or a backlog. The probe of a new leader does not count. */
+    boolean isLagging() {
+        return sentIndex < log.getBaseIndex() || countMissedBytes() > MAX_UNPACED_BYTES;
+    }
+
     /** Pacing starts over when the node can take entries again, because the log has grown meanwhile. */
     void updatePacing(boolean isAllowed) {
         if (!isAllowed || isProbing || !replica.isReachable(nodeId)) {

@@ -94,6 +94,16 @@ public final class RaftNode {
         return leader == null ? List.of() : leader.getLiveVoters();
     }
 
+    /** Returns whether this replica lacks entries that it knows to be committed, or has heard no leader since its start. */
+    public boolean isCatchingUp() {
+        return follower.isCatchingUp();
+    }
+
+    /** On a leader, returns the followers to which it has yet to send a backlog, of which they may not know. Otherwise it is empty. */
+    public List<String> getLaggingFollowerIds() {
+        return leader == null ? List.of() : leader.getLaggingFollowerIds();
+    }
+
     /** On a leader, returns the nodes that it replicates to. Otherwise it is empty. */
     public Collection<String> getFollowerIds() {
         return leader == null ? List.of() : leader.getFollowerIds();
@@ -349,6 +359,7 @@ public final class RaftNode {
         election.onLeaderFound();
         leaderId = self.nodeId();
         appendControlEntry(recoveredMembership);
+        follower.onElected();
         leader = new Leader(this);
     }
 

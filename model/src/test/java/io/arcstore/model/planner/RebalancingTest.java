@@ -172,11 +172,12 @@ class RebalancingTest {
         for (Set<String> failedIds : List.of(Set.<String>of(), Set.of("n4"))) {
             ClusterModel cluster = new ClusterModel(6, 3);
             cluster.updateMember("n1", 1, true);
+            double replicaCount = cluster.sumByNode(arcId -> 1).get("n1");
 
             cluster.completePlan(Planner.plan(
                     cluster.getTopology(),
                     new PlanInput(cluster.loads, Map.of(), failedIds, Set.of("n4"), Map.of(), true)));
-            assertThat(cluster.countLeastDistinct(Member::zone)).isEqualTo(3);
+            assertThat(cluster.sumByNode(arcId -> 1)).containsEntry("n1", replicaCount);
 
             cluster.runUntilStable();
             assertThat(cluster.countLeastDistinct(Member::zone)).isEqualTo(3);

@@ -258,7 +258,9 @@ public final class ArcReplica {
                 getIntegrity() != Integrity.INTACT,
                 getIntegrity() == Integrity.UNREPAIRABLE,
                 raft.isBlockedByLogLoss(),
-                raft.isBlockedByOldCopies());
+                raft.isBlockedByOldCopies(),
+                machine == null || installingArc != null || machine.getDamage().isRebuilding() || raft.isCatchingUp(),
+                raft.getLaggingFollowerIds());
     }
 
     public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, int maxBytes, @Nullable Position after) {

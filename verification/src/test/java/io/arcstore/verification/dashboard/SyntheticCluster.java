@@ -163,7 +163,9 @@ final class SyntheticCluster implements InvocationHandler {
                 false,
                 false,
                 false,
-                false);
+                false,
+                false,
+                List.of());
     }
 
     private static NodeReport createReport(Member member, List<ReplicaStatus> replicas) {

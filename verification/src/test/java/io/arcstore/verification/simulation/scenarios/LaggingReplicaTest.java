@@ -1,0 +1,71 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.protocol.Backlog;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.StopSafety;
+import io.arcstore.raft.RaftMessage;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** n3 restarts with its old state, after it has missed writes. */
+class LaggingReplicaTest extends Scenario {
+    private static final int MISSED_COUNT = 3;
+
+    /** What n3 still waits for. */
+    enum Missing {
+        SNAPSHOT,
+        ENTRIES,
+        FIRST_APPEND
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void replicaThatIsCatchingUpBlocksAResumeAndTheStopOfAnotherOwner(Missing missing) {
+        cluster.getNode("n3").kill();
+        for (int id = 0; id < MISSED_COUNT; id++) {
+            client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue();
+        }
+        if (missing == Missing.SNAPSHOT) {
+            exceedRetainedLog();
+        }
+        operator.awaitDrain(OWNERS);
+        MessageHold hold = holdMessages(envelope -> envelope.receiverId().equals("n3")
+                && switch (missing) {
+                    case SNAPSHOT -> envelope.carries(PeerMessage.SnapshotChunk.class);
+                    case ENTRIES -> hasEntry(envelope, _ -> true);
+                    case FIRST_APPEND -> envelope.carries(RaftMessage.Append.class);
+                });
+        cluster.getNode("n3").start();
+        cluster.runFor(2 * SECOND);
+
+        assertThat(operator.requestResume().awaitValue()).isInstanceOf(ControllerResponse.ResumeRefused.class);
+        assertThat(Backlog.compute(cluster.getTopology(), fetchStatuses()).getRecords("n3"))
+                .isGreaterThanOrEqualTo(MISSED_COUNT);
+        assertThat(canStopNode("n2")).isFalse();
+        assertThat(canStopNode("n3")).isTrue();
+
+        hold.release();
+        operator.awaitResume();
+        cluster.waitUntil("n2 can be stopped", () -> canStopNode("n2"));
+    }
+
+    private boolean canStopNode(String nodeId) {
+        return StopSafety.check(cluster.getTopology(), fetchStatuses(), List.of(nodeId))
+                .isSafe();
+    }
+
+    private List<Response.NodeStatus> fetchStatuses() {
+        return cluster.getNodeIds().stream()
+                .map(nodeId -> (Response.NodeStatus)
+                        operator.callNode(nodeId, new Request.GetNodeStatus()).awaitValue())
+                .toList();
+    }
+}
