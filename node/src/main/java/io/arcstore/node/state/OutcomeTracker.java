@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutcomeTracker {
     private final long arcId;
     private final Deque<EntryOutcome> unloggedOutcomes = new ArrayDeque<>();
-    /** The last unlogged write of each root. The outcomes of a loaded state count for {@link Entry#ALL_KEYS}. */
+    /** The last write of each root that depends on an unlogged outcome. The outcomes of a loaded state count for {@link Entry#ALL_KEYS}. */
     private final Long2LongOpenHashMap unloggedIndexesByRootHash = new Long2LongOpenHashMap();
 
     private boolean isLogging;
@@ -173,9 +173,9 @@ public final class OutcomeTracker {
         }
     }
 
-    /** Takes note that the entry {@code index}, which was just applied, writes the root with {@code rootHash}. */
+    /** Takes note that the last applied entry, {@code index}, writes the root. Even the version of a plain put depends on all earlier outcomes. */
     void recordWrittenRoot(long index, long rootHash) {
-        if (!unloggedOutcomes.isEmpty() && unloggedOutcomes.getLast().index() == index) {
+        if (!unloggedOutcomes.isEmpty()) {
             unloggedIndexesByRootHash.put(rootHash, index);
         }
     }
@@ -198,7 +198,7 @@ public final class OutcomeTracker {
         while (hasUnloggedOutcomeThrough(lastIndex)) {
             unloggedOutcomes.removeFirst();
         }
-        unloggedIndexesByRootHash.values().removeIf((long index) -> index <= lastIndex);
+        unloggedIndexesByRootHash.values().removeIf((long index) -> !hasUnloggedOutcomeThrough(index));
     }
 
     /** Evaluates {@code writes} without logging the outcome. A mutation that reads a lost document fails with OUTCOME_UNKNOWN. */

@@ -81,7 +81,7 @@ public final class WriteResolver {
                 effects);
     }
 
-    public static boolean readsDocuments(Request.Write write) {
+    private static boolean readsDocuments(Request.Write write) {
         for (int index = 0; index < write.mutations().size(); index++) {
             if (WorkingSet.readsDocument(write.mutations().get(index))) {
                 return true;

@@ -407,7 +407,7 @@ public final class WriteService {
         public void onOutcome(Outcome outcome) {
             boolean isResult = outcome instanceof Outcome.Applied
                     || (outcome instanceof Outcome.Refused refused && refused.isFinal());
-            if (isResult && (write.isCrossArc() || WriteResolver.readsDocuments(write))) {
+            if (isResult) {
                 replica.confirmOutcome(outcome, this::onConfirmedOutcome);
             } else {
                 onConfirmedOutcome(outcome);

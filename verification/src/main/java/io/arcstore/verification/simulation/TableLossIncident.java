@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Damages documents of one root on every node, after a crash of some. Only documents in intervals that the salvage reports may vanish. */
 final class TableLossIncident implements LossIncident {
+    private static final Request SALVAGE = new ScrubRequest.RepairDamage(/* acceptsLoss= */ true);
+
     private final SimulatedCluster cluster;
     private final ClusterChecker checker;
     private final DataWorkload data;
@@ -75,8 +77,10 @@ final class TableLossIncident implements LossIncident {
         cluster.getNetwork().addObserver(savedDocuments::observeMessage);
         cluster.getNetwork().addObserver(this::observeReport);
         callNodes(new ScrubRequest.VerifyFiles());
+        salvageUnderFaults();
+        callNodes(new ScrubRequest.VerifyFiles());
         cluster.awaitNoProblem(() -> {
-            callNodes(new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+            callNodes(SALVAGE);
             cluster.runFor(SECOND);
             boolean hasDamage = cluster.getNodeIds().stream()
                     .flatMap(nodeId -> cluster.getInspector().listReplicas(nodeId).stream())
@@ -95,6 +99,21 @@ final class TableLossIncident implements LossIncident {
     @Override
     public List<Operation> listExpectedHistory() {
         return cluster.getHistory().getOperations();
+    }
+
+    /** A replaced disk could hold the last copy of an intact document, so those seeds have no faults. */
+    private void salvageUnderFaults() {
+        FaultInjector faults = new FaultInjector(cluster, data.getClients(), new DiskReplacer(cluster, random));
+        if (faults.replacesDisks()) {
+            return;
+        }
+        cluster.getEnvironment().coverage().increment("salvages_under_faults");
+        faults.start();
+        for (int count = random.nextInt(5, 30); count > 0; count--) {
+            cluster.getOperator().callNode(random.drawElement(cluster.getNodeIds()), SALVAGE);
+            cluster.runFor(random.nextLong(SECOND));
+        }
+        faults.healCluster();
     }
 
     /** Under load, the history gets a delete with an unknown outcome for each coordinate, since the replay can put it again. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.PeerMessage;
@@ -13,6 +14,7 @@ import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.ObservedDocument;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
@@ -279,6 +281,31 @@ class ReplayAfterLossTest extends OutcomeScenario {
         assertNewValues(BILLING);
     }
 
+    /** A replay without the outcome of the refused batch skips a version for it. */
+    @Test
+    void putBehindAnUnloggedOutcomeKeepsTheVersionThatItsClientSees() {
+        client.setTimeout(20 * SECOND);
+        getDisk("n1").setLogHung(true);
+        MessageHold outcomes = holdMessages(OutcomeScenario::hasOutcomes);
+        MessageHold acknowledgements = holdMessagesTo("n1", RaftMessage.AppendAccepted.class);
+        write(Mutation.check(LOST_ORDER).withIfAbsent(), Mutation.put(PROFILE, NEW_VALUE));
+        awaitHeldMessage(acknowledgements);
+        roots.add("users/2");
+        Reply<Long> put = client.put("users/2", NEW_VALUE);
+        cluster.runFor(SECOND / 50);
+        acknowledgements.release();
+        awaitHeldMessage(outcomes);
+        client.get("users/2");
+        cluster.runFor(SECOND / 10);
+        crashAndDamageOwners();
+        outcomes.release();
+
+        acceptLoss("n1");
+
+        assertThat(awaitErrorCode(write(Mutation.delete("users/2").withIfVersion(put.awaitValue()))))
+                .isNull();
+    }
+
     /** The split follows the batch in the log, and precedes its outcome, which no follower of the parent arc receives. */
     @Test
     void batchWhoseResultOnlyAChildArcHasSentKeepsItsEffects() {
@@ -329,6 +356,24 @@ class ReplayAfterLossTest extends OutcomeScenario {
         client.delete(PROFILE).awaitValue();
         assertThat(getCounter("n1", "undecidable_writes")).isEqualTo(2);
         assertThat(listSavedValues("n1")).contains(NEW_VALUE);
+    }
+
+    /** The disks equal those after a refusal of the batch; see journal/outcomes-before-finalization.md. */
+    @Test
+    @ExpectedFailure("the put of the acknowledged batch")
+    void acknowledgedBatchFromBeforeTheFinalizationKeepsItsEffects() {
+        disableOutcomeLogging();
+        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
+
+        crashAndDamageOwners();
+        finalizeUpgradeOnOwners();
+        acceptLoss("n1");
+
+        List<ObservedDocument> documents = SimulatedClient.listDocuments(client.awaitExport());
+        client.delete(PROFILE).awaitValue();
+        assertThat(documents)
+                .as("the put of the acknowledged batch")
+                .anyMatch(document -> document.coordinate().equals(PROFILE));
     }
 
     @Test

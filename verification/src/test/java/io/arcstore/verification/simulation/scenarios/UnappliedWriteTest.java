@@ -31,25 +31,22 @@ class UnappliedWriteTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isNull();
     }
 
-    /** The put follows a batch of another root. That patches too many documents to be resolved, and only the follower has cached them. */
+    /** The put follows a patch of another root, whose large document the leader reads from a slow disk. */
     @Test
     void leaderWaitsForTheWriteThatAFollowerHasServed() {
         roots.add("users/2");
-        List<String> coordinates = List.of("users/2/profile", "users/2/billing", "users/2/orders");
         SimulatedClient leaderClient = createClientOf("n1");
         SimulatedClient followerClient = createClientOf("n2");
-        for (String coordinate : coordinates) {
-            client.put(coordinate, OLD_VALUE).awaitValue();
-            followerClient.awaitJson(coordinate);
-        }
+        client.put("users/2", "{\"text\":\"" + "x".repeat(1 << 17) + "\"}").awaitValue();
         client.put(PROFILE, OLD_VALUE).awaitValue();
         leaderClient.awaitJson(PROFILE);
         cluster.runFor(SECOND);
 
+        MessageHold entries = holdEntries();
+        client.write(List.of(Mutation.patch("users/2", NEW_VALUE)));
+        awaitHeldMessage(entries);
         enableUntilHealed(isSlow -> getDisk("n1").setAddedLatency(isSlow ? 400 * MILLISECOND : 0));
-        client.write(coordinates.stream()
-                .map(coordinate -> Mutation.patch(coordinate, NEW_VALUE))
-                .toList());
+        entries.release();
         Reply<Long> put = client.put(PROFILE, NEW_VALUE);
         cluster.waitUntil("n2 serves the put", () -> NEW_VALUE.equals(followerClient.awaitJson(PROFILE)));
         assertThat(put.isDone()).as("whether n1 has applied the put").isFalse();
