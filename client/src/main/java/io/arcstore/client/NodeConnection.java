@@ -83,13 +83,18 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         scheduleFlush();
     }
 
-    /** Counts one tick, which is one second. */
+    /** Counts one tick, which is one second, and releases the requests of ended calls. */
     void checkTimeout() {
+        queuedRequests.removeIf(frame -> !router.isRequestNeeded(frame.callId()));
         if (!isAccepted && ++silentTicks > HANDSHAKE_TIMEOUT_TICKS) {
             close("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
-        } else if (isAwaitingInput && ++silentTicks > RESPONSE_TIMEOUT_TICKS) {
+        } else if ((isAwaitingInput || isSocketFull()) && ++silentTicks > RESPONSE_TIMEOUT_TICKS) {
             close("no response within " + RESPONSE_TIMEOUT_TICKS + " s");
         }
+    }
+
+    private boolean isSocketFull() {
+        return isAccepted && channel != null && !channel.isWritable();
     }
 
     void closeAfterFailure(Throwable failure) {

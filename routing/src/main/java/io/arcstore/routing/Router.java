@@ -78,7 +78,12 @@ public final class Router {
     /** Returns whether a queued request is still needed, and may go to the described node. If not, the caller drops it. */
     public boolean confirmSending(
             long callId, String nodeId, @Nullable String clusterId, @Nullable SignedHistory history) {
-        return dispatcher.confirmSending(callId) && identityCheck.admitAttempt(callId, nodeId, clusterId, history);
+        return isRequestNeeded(callId) && identityCheck.admitAttempt(callId, nodeId, clusterId, history);
+    }
+
+    /** Returns whether a queued request is still needed. If not, the caller drops it. */
+    public boolean isRequestNeeded(long callId) {
+        return dispatcher.confirmSending(callId);
     }
 
     /** Reports that no byte of a request has left or will leave this process. */

@@ -1,0 +1,66 @@
+package io.arcstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.protocol.ManualScheduler;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.wire.Frames;
+import io.arcstore.protocol.wire.Hello;
+import io.arcstore.protocol.wire.HelloReply;
+import io.arcstore.protocol.wire.RequestFrame;
+import io.arcstore.routing.Router;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A connection whose socket is full, and whose last event was input. */
+class NodeConnectionTest {
+    private static final String ADDRESS = "n1:1";
+
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private NodeConnection connection;
+    private EmbeddedChannel channel;
+
+    @BeforeEach
+    void queueRequestBehindFullSocket() {
+        Router router = new Router(
+                scheduler,
+                new SplittableRandom(1),
+                (address, nodeId, callId, request) -> connection.queueRequest(new RequestFrame(callId, request)),
+                List.of(ADDRESS));
+        connection = new NodeConnection(ADDRESS, new Hello.Client("secret"), router, Runnable::run, () -> {});
+        channel = new EmbeddedChannel(connection);
+        channel.writeInbound(Unpooled.wrappedBuffer(Frames.HELLO_REPLY.encode(new HelloReply.Accepted("n1", 6))));
+        channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+        router.callNode(ADDRESS, new Request.GetNodeStatus(), TimeUnit.SECONDS.toNanos(3), response -> {});
+    }
+
+    @Test
+    void connectionClosesAfterTheResponseTimeout() {
+        advanceSeconds(9);
+        assertThat(channel.isOpen()).isTrue();
+
+        advanceSeconds(2);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void requestIsReleasedWhenItsCallEnds() {
+        advanceSeconds(2);
+        assertThat(connection.getQueuedRequestCount()).isOne();
+
+        advanceSeconds(2);
+        assertThat(connection.getQueuedRequestCount()).isZero();
+    }
+
+    private void advanceSeconds(int seconds) {
+        for (int count = 0; count < seconds; count++) {
+            scheduler.advanceMillis(1000);
+            connection.checkTimeout();
+        }
+    }
+}
