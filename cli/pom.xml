@@ -110,6 +110,24 @@
               <silent>true</silent>
             </configuration>
           </execution>
+          <!-- Netty would extract these to the temporary directory, which may be read-only or mounted noexec. -->
+          <execution>
+            <id>unpack-netty-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
+              <includes>META-INF/native/*.so</includes>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
+              <silent>true</silent>
+            </configuration>
+          </execution>
           <!-- Likewise. Its loader asks for a name that already starts with "lib", which the JVM then prefixes again. -->
           <execution>
             <id>unpack-zstd-library</id>
