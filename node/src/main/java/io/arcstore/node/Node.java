@@ -74,6 +74,7 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.protocol.StatisticsRequest;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -154,12 +155,12 @@ public final class Node implements NodeEndpoint {
                 options.checkpointBytes());
         audit = new LeadershipAudit(context, replicas);
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
-        dictionaries = new DictionaryService(nodeId, store, topology, outbox, counters, scheduler::getNanos);
-        snapshotSender = new SnapshotSender(context, replicas, readLatency, dictionaries);
+        dictionaries = new DictionaryService(store, topology, counters, scheduler::getNanos);
+        snapshotSender = new SnapshotSender(context, replicas, readLatency);
         logRetention = new LogRetention(
                 peers, replicas, snapshotSender, options.memory().retainedLogBytes());
         resultEviction = new ResultEviction(context, replicas);
-        snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency, dictionaries);
+        snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
         backlogAdmission = new BacklogAdmission(context);
         ArcScanner scanner = new ArcScanner(context);
         catchUpPacer = new BulkPacer(scheduler, scanner.getPageActivity(), CATCH_UP_BYTES_PER_SECOND);
@@ -181,8 +182,14 @@ public final class Node implements NodeEndpoint {
 
     @Override
     public void start() {
+        start(_ -> {});
+    }
+
+    /** {@code validator} gets the stored topology, and can refuse the start before the log or the restart memory changes. */
+    public void start(Consumer<Topology> validator) {
         StoredMetadata metadata = new StoredMetadata(ports.store());
         context.topology().load(metadata);
+        Optional.ofNullable(getTopology()).ifPresent(validator);
         bootstrap.loadPreparedTopologies(metadata);
         replicas.load(metadata);
         repair.saveDisconnectedWrites();
@@ -394,8 +401,7 @@ public final class Node implements NodeEndpoint {
             case LedArcs ledArcs -> audit.onLedArcs(peerId, ledArcs);
             case SnapshotRequest request -> snapshotSender.onRequest(peerId, request);
             case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
-            case PeerMessage.DictionaryQuery query -> dictionaries.onQuery(peerId, query);
-            case PeerMessage.DictionaryUpdate update -> dictionaries.onUpdate(update);
+            case PeerMessage.DictionaryQuery _, PeerMessage.DictionaryUpdate _ -> {}
             case TopologyQuery query -> topologyService.onQuery(peerId, query);
             case TopologyUpdate update -> topologyService.onUpdate(update.delta());
             case StatusQuery query -> controller.getStatusRelay().onQuery(peerId, query);

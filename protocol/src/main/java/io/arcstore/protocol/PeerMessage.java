@@ -56,7 +56,7 @@ public sealed interface PeerMessage {
      *
      * @param minIndex 0, or the index of a committed entry of the term {@code minTerm} that the snapshot must include
      * @param maxBytes 0 ends the transfer
-     * @param dictionaryIds the dictionaries of the receiver, or null if it needs plain documents
+     * @param dictionaryIds only release 0.3.0 sets it, and it also accepts plain documents
      */
     @Tag(9623)
     record SnapshotRequest(
@@ -67,11 +67,7 @@ public sealed interface PeerMessage {
             int maxBytes,
             @Nullable Position after,
             @OptionalField(1) @Since(5) @Nullable List<Integer> dictionaryIds)
-            implements PeerMessage {
-        public SnapshotRequest withDictionaryIds(List<Integer> newIds) {
-            return new SnapshotRequest(arcId, transferId, minIndex, minTerm, maxBytes, after, newIds);
-        }
-    }
+            implements PeerMessage {}
 
     /**
      * Answers the request with the same {@code after}. Only the first chunk has the encoded arc state in its header.
@@ -79,7 +75,7 @@ public sealed interface PeerMessage {
      * @param areReadsSlow whether the reads of clients on the source are slow, so that the receiver should yield
      * @param isUrgent whether the receiver must not yield, because the source could not keep the log tail for that long
      * @param arcBytes the current size of the arc on the source
-     * @param encoded replaces the documents of {@code content} if the request had dictionary ids
+     * @param encoded only release 0.3.0 sets it, and only if the request had dictionary ids
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Tag(62353)
@@ -96,12 +92,12 @@ public sealed interface PeerMessage {
             @OptionalField(2) @Since(5) @Nullable EncodedDocuments encoded)
             implements PeerMessage {}
 
-    /** Asks for a {@link DictionaryUpdate} if the receiver has a dictionary above {@code rank}. */
+    /** Only release 0.3.0 sends it, and needs no answer. */
     @Tag(24001)
     @Since(5)
     record DictionaryQuery(long rank) implements PeerMessage {}
 
-    /** The dictionary with which the sender compresses. */
+    /** The answer of release 0.3.0 to a {@link DictionaryQuery}. */
     @Tag(24002)
     @Since(5)
     record DictionaryUpdate(CompressionDictionary dictionary) implements PeerMessage {}

@@ -1,8 +1,8 @@
 package io.arcstore.node.snapshot;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -45,7 +45,7 @@ public final class SnapshotReceiver {
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final ReadLatencyMonitor readLatency;
-    private final DictionaryService dictionaries;
+
     private final MigrationThrottle throttle;
     private final SnapshotInstaller installer;
     private final SnapshotSpacePolicy spacePolicy;
@@ -83,12 +83,8 @@ public final class SnapshotReceiver {
         }
     }
 
-    public SnapshotReceiver(
-            NodeContext context,
-            ReplicaRegistry replicas,
-            ReadLatencyMonitor readLatency,
-            DictionaryService dictionaries) {
-        this.dictionaries = dictionaries;
+    public SnapshotReceiver(NodeContext context, ReplicaRegistry replicas, ReadLatencyMonitor readLatency) {
+
         this.context = context;
         this.replicas = replicas;
         this.readLatency = readLatency;
@@ -231,19 +227,13 @@ public final class SnapshotReceiver {
                 1,
                 context.options().snapshotChunkBytes());
         SnapshotRequest request = transfer.replica.createSnapshotRequest(transfer.id, maxBytes, transfer.after);
-        context.outbox()
-                .send(
-                        transfer.sourceId,
-                        dictionaries.isEnabled() ? request.withDictionaryIds(dictionaries.listIds()) : request);
+        context.outbox().send(transfer.sourceId, request);
     }
 
     private void storeChunk(Transfer transfer, Installation installation, SnapshotChunk chunk) {
-        if (chunk.encoded() != null) {
-            // The installer flushes them before it commits the documents.
-            chunk.encoded().dictionaries().forEach(dictionaries::addDictionary);
-        }
+
         ChunkContent content = ChunkContent.of(chunk);
-        List<EncodedDocument> documents = content.documents();
+        List<StoredDocument> documents = content.documents();
         long byteCount = content.sumLogicalBytes();
         transfer.replica.addReceivedUsage(new Usage(documents.size(), byteCount));
         context.counters().add(Counter.MIGRATED_BYTES_IN, byteCount);
@@ -252,10 +242,10 @@ public final class SnapshotReceiver {
         }
         transfer.isUrgent = chunk.isUrgent();
         throttle.recordChunk(
-                content.sumSentBytes(),
+                byteCount,
                 (readLatency.areReadsSlow() || chunk.areReadsSlow())
                         && transfers.values().stream().noneMatch(open -> open.isUrgent));
-        installation.documents().appendEncoded(documents, !chunk.content().hasMore(), () -> {
+        installation.documents().append(documents, !chunk.content().hasMore(), () -> {
             if (installation.documents().isOutOfSpace()) {
                 declineTransfer(transfer);
             } else if (chunk.content().hasMore()) {

@@ -1,6 +1,5 @@
 package io.arcstore.node.snapshot;
 
-import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
@@ -11,7 +10,6 @@ import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
-import io.arcstore.protocol.EncodedDocuments;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
 import io.arcstore.protocol.ScanResult;
@@ -19,7 +17,6 @@ import io.arcstore.raft.RaftLog;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreSnapshot;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +31,7 @@ public final class SnapshotSender {
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final ReadLatencyMonitor readLatency;
-    private final DictionaryService dictionaries;
+
     /** The latest transfer of each arc to each peer. A finished one stays a while, for {@link #getLowestSnapshotIndex}. */
     private final Map<Destination, Transfer> transfers = new LinkedHashMap<>();
 
@@ -67,12 +64,8 @@ public final class SnapshotSender {
         }
     }
 
-    public SnapshotSender(
-            NodeContext context,
-            ReplicaRegistry replicas,
-            ReadLatencyMonitor readLatency,
-            DictionaryService dictionaries) {
-        this.dictionaries = dictionaries;
+    public SnapshotSender(NodeContext context, ReplicaRegistry replicas, ReadLatencyMonitor readLatency) {
+
         this.readLatency = readLatency;
         this.context = context;
         this.replicas = replicas;
@@ -178,10 +171,10 @@ public final class SnapshotSender {
                 : new Interval(after.getSuccessor(), extent.interval().end());
         byte[] header = after == null ? transfer.header : new byte[0];
         int chunkBytes = Math.clamp(request.maxBytes(), 1, context.options().snapshotChunkBytes());
-        List<Integer> receiverIds = dictionaries.isEnabled() ? request.dictionaryIds() : null;
+
         snapshot.read(
-                DamagedDataException.catchIn(view -> ChunkContent.readChunk(
-                        view, extent.getKeyPrefix(), remaining, chunkBytes, receiverIds != null)),
+                DamagedDataException.catchIn(
+                        view -> ChunkContent.readChunk(view, extent.getKeyPrefix(), remaining, chunkBytes)),
                 scanned -> {
                     if (scanned.isEmpty()) {
                         transfer.close();
@@ -197,27 +190,15 @@ public final class SnapshotSender {
                             transfer.state.appliedIndex(),
                             after,
                             header,
-                            new ScanResult(
-                                    receiverIds == null ? content.toStoredDocuments() : List.of(), content.hasMore()),
+                            new ScanResult(content.documents(), content.hasMore()),
                             readLatency.areReadsSlow(),
                             isUrgent(transfer),
                             context.store().getUsage(request.arcId()).byteCount(),
-                            receiverIds == null ? null : addDictionaries(content, receiverIds));
+                            null);
                     context.outbox().sendLarge(peerId, chunk);
                     if (!content.hasMore()) {
                         transfer.close();
                     }
                 });
-    }
-
-    private EncodedDocuments addDictionaries(ChunkContent content, List<Integer> receiverIds) {
-        return new EncodedDocuments(
-                content.documents(),
-                content.documents().stream()
-                        .mapToInt(EncodedDocument::dictionaryId)
-                        .filter(id -> id != EncodedDocument.PLAIN && !receiverIds.contains(id))
-                        .distinct()
-                        .mapToObj(dictionaries::getDictionary)
-                        .toList());
     }
 }

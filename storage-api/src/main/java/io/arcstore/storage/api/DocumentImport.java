@@ -1,6 +1,5 @@
 package io.arcstore.storage.api;
 
-import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.StoredDocument;
 import java.util.List;
 
@@ -10,12 +9,7 @@ import java.util.List;
  */
 public interface DocumentImport {
     /** Adds documents in ascending order, after all earlier ones. Only {@link #abort} may precede {@code onAppended}. */
-    default void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
-        appendEncoded(documents.stream().map(EncodedDocument::ofPlain).toList(), isLast, onAppended);
-    }
-
-    /** Like {@link #append}. The dictionaries of {@code documents} must be added and flushed before {@link #commit}. */
-    void appendEncoded(List<EncodedDocument> documents, boolean isLast, Runnable onAppended);
+    void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended);
 
     /** Returns whether an append has found the disk full, after which only {@link #abort} is allowed. */
     boolean isOutOfSpace();

@@ -52,7 +52,7 @@ public interface DocumentStore extends StoreReader {
     /** Returns false while {@link #getUsage} is only an estimate, because the store is still measuring the arc. */
     boolean isUsageExact(long arcId);
 
-    /** Returns the dictionaries of every {@link StoreOperation.AddDictionary} that has been written, in any order. */
+    /** Returns the stored dictionaries, in any order. The store replaces each within the {@link ErasureDeadline}. */
     List<CompressionDictionary> listDictionaries();
 
     /** Trains a dictionary in the background, and passes it on if it is better than the current one. It does not add it. */

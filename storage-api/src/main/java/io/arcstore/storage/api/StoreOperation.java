@@ -40,7 +40,7 @@ public sealed interface StoreOperation {
     record TrackUsage(long arcId, int keyPrefix, Interval interval, Usage estimate) implements StoreOperation {}
 
     /**
-     * Adds a dictionary for good. The store compresses documents with the one of the highest rank, also those that it holds
+     * Adds a dictionary that the store has just trained. The store compresses documents with the one of the highest rank, also those that it holds
      * from before the first. Format version 4 cannot read them.
      */
     record AddDictionary(CompressionDictionary dictionary) implements StoreOperation {}

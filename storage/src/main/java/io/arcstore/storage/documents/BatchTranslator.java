@@ -111,7 +111,7 @@ final class BatchTranslator {
                     target.put(database.metadata(), encodeMetadataKey(key), value);
                 case DeleteMetadata(byte[] key) -> target.delete(database.metadata(), encodeMetadataKey(key));
                 case AddDictionary(CompressionDictionary dictionary) ->
-                    target.put(database.metadata(), DictionaryTable.encodeKey(dictionary), dictionary.content());
+                    database.getDictionaries().writeDictionary(dictionary, database, target);
                 case TrackUsage tracking -> {
                     countChanges();
                     usage.trackArc(tracking);

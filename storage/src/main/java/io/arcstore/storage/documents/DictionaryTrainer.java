@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Trains a dictionary on the documents of the store. Roots are ordered by hash, so the first ones are a random sample. The very
- * first are held out, to compare the result with the current dictionary. One thread calls it at a time.
+ * first are held out, to compare the result with the current dictionary. It is thread-safe.
  */
 final class DictionaryTrainer {
     private static final int MAX_SAMPLE_BYTES = 16 << 20;
@@ -34,8 +34,8 @@ final class DictionaryTrainer {
     /** A dictionary must gain this share to replace another. A change of the ratio by as much starts a training. */
     private static final double MIN_GAIN = 0.03;
 
-    /** Dictionaries are never deleted, so this bounds their memory. */
-    private static final int MAX_GENERATION = 32;
+    /** Bounds the memory of the dictionaries between two erasures. */
+    private static final int MAX_DICTIONARY_COUNT = 32;
 
     private final RocksDatabase database;
     private final StoreWriter writer;
@@ -54,15 +54,32 @@ final class DictionaryTrainer {
     }
 
     /** Returns a dictionary that is better than the current one. It does not try unless the documents have changed or doubled. */
-    Optional<CompressionDictionary> trainDictionary() {
-        ValueCompressor current = database.getDictionaries().findCompressor();
-        int generation = current == null ? 1 : current.getDictionary().generation() + 1;
+    synchronized Optional<CompressionDictionary> trainDictionary() {
+        List<CompressionDictionary> stored = database.getDictionaries().listDictionaries();
+        return stored.size() >= MAX_DICTIONARY_COUNT
+                ? Optional.empty()
+                : trainBetterThan(database.getDictionaries().findCompressor())
+                        .filter(candidate -> stored.stream().noneMatch(other -> other.id() == candidate.id()));
+    }
+
+    /** Returns a dictionary of the present documents, if that is better than none. */
+    synchronized Optional<CompressionDictionary> trainReplacement() {
+        trainedStoreBytes = 0;
+        return trainBetterThan(null);
+    }
+
+    private Optional<CompressionDictionary> trainBetterThan(@Nullable ValueCompressor current) {
+        int generation = 1
+                + database.getDictionaries().listDictionaries().stream()
+                        .mapToInt(CompressionDictionary::generation)
+                        .max()
+                        .orElse(0);
         long storeBytes = usage.sumPublished().byteCount();
         List<List<byte[]>> holdout = new ArrayList<>();
         Position next = readRoots(Position.MIN, Math.min(MAX_HOLDOUT_BYTES, storeBytes / 8), holdout);
         double ratio = current == null ? 1 : measureRatio(current, holdout);
         boolean isUnchanged = storeBytes < 2 * trainedStoreBytes && Math.abs(ratio / trainedRatio - 1) < MIN_GAIN;
-        if (next == null || isUnchanged || generation > MAX_GENERATION) {
+        if (next == null || isUnchanged) {
             return Optional.empty();
         }
         trainedStoreBytes = storeBytes;
@@ -77,9 +94,7 @@ final class DictionaryTrainer {
     private boolean isBetter(CompressionDictionary candidate, List<List<byte[]>> holdout) {
         try (ValueCompressor compressor = new ValueCompressor(candidate)) {
             double ratio = measureRatio(compressor, holdout);
-            boolean isBetter = ratio < (1 - MIN_GAIN) * trainedRatio
-                    && database.getDictionaries().listDictionaries().stream()
-                            .noneMatch(other -> other.id() == candidate.id());
+            boolean isBetter = ratio < (1 - MIN_GAIN) * trainedRatio;
             trainedRatio = isBetter ? ratio : trainedRatio;
             return isBetter;
         }

@@ -73,7 +73,7 @@ final class FullCompactionSchedule {
                                         tableBytes, disk.getSpace().spareBytes()));
     }
 
-    void recordCompaction(Horizon horizon) throws IOException {
+    synchronized void recordCompaction(Horizon horizon) throws IOException {
         disk.runWithSpace(() -> DurableFiles.writeLines(
                 file,
                 List.of(

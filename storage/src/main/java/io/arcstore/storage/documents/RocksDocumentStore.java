@@ -15,6 +15,7 @@ import io.arcstore.storage.encoding.RecordCodec;
 import io.arcstore.storage.space.DataDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -54,6 +55,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private final DictionaryTrainer trainer;
     private final WorkerPool trainingThread;
     private final ValueMigrator migrator;
+    private final DictionaryEraser eraser;
     private final boolean hasStoredBatches;
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -85,6 +87,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         trainer = new DictionaryTrainer(database, writer, usage);
         trainingThread = new WorkerPool("arcstore-dictionary", 1, dispatcher);
         migrator = new ValueMigrator(database, disk, writer, usage, dispatcher);
+        eraser = new DictionaryEraser(database, writer, trainer, migrator, importer, reclaimer, dispatcher);
         hasStoredBatches = database.rocks().getLatestSequenceNumber() > 0;
     }
 
@@ -96,17 +99,32 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             Executor eventLoop,
             Consumer<Throwable> onFatalError)
             throws IOException {
+        return open(
+                directory,
+                disk,
+                isCreationAllowed,
+                memoryBudgetBytes,
+                ErasureDeadline.DURATION,
+                new CallbackDispatcher(eventLoop, onFatalError));
+    }
+
+    static RocksDocumentStore open(
+            Path directory,
+            DataDisk disk,
+            boolean isCreationAllowed,
+            long memoryBudgetBytes,
+            Duration erasureDeadline,
+            CallbackDispatcher dispatcher)
+            throws IOException {
         List<String> damagedTableNames = new ArrayList<>();
         RocksDatabase database = disk.retryWhileFull(() ->
                 RocksDatabase.open(directory, disk, isCreationAllowed, memoryBudgetBytes, damagedTableNames::add));
         try {
             RocksImporter.deleteAbandonedFiles(directory);
             RocksDocumentStore store = new RocksDocumentStore(
-                    database,
-                    disk,
-                    new FullCompactionSchedule(directory, disk, ErasureDeadline.DURATION),
-                    new CallbackDispatcher(eventLoop, onFatalError));
+                    database, disk, new FullCompactionSchedule(directory, disk, erasureDeadline), dispatcher);
             store.startThreads(damagedTableNames);
+            store.eraser.startErasing(erasureDeadline);
             return store;
         } catch (IOException | RuntimeException exception) {
             database.close();
@@ -227,6 +245,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             database.cancelBackgroundWork();
             spaceMonitor.close();
             trainingThread.close();
+            eraser.close();
             migrator.close();
             verifier.close();
             salvager.close();

@@ -3,6 +3,7 @@ package io.arcstore.storage.documents;
 import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
 import io.arcstore.storage.api.DocumentImport;
 import io.arcstore.storage.common.CallbackDispatcher;
 import io.arcstore.storage.common.RocksErrors;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
@@ -44,6 +46,10 @@ final class RocksImporter implements AutoCloseable {
     private final Committer committer;
     private final WorkerPool workers;
     private final Set<TableImport> openImports = ConcurrentHashMap.newKeySet();
+
+    /** Those that are neither ingested nor aborted. */
+    private final Set<TableImport> pendingImports = ConcurrentHashMap.newKeySet();
+
     private final Options tableOptions;
     private final EnvOptions fileOptions =
             new EnvOptions().setBytesPerSync(1 << 20).setAllowFallocate(false);
@@ -82,7 +88,14 @@ final class RocksImporter implements AutoCloseable {
         TableImport started =
                 new TableImport(arcId, keyPrefix, directory.resolve("snapshot-" + ++lastFileNumber + FILE_SUFFIX));
         openImports.add(started);
+        pendingImports.add(started);
         return started;
+    }
+
+    /** Returns a condition that holds once each import that has started so far is ingested or aborted. */
+    BooleanSupplier watchPendingImports() {
+        List<TableImport> watched = List.copyOf(pendingImports);
+        return () -> watched.stream().noneMatch(pendingImports::contains);
     }
 
     /** The writer thread of the store must have ended. */
@@ -113,7 +126,7 @@ final class RocksImporter implements AutoCloseable {
         }
 
         @Override
-        public void appendEncoded(List<EncodedDocument> documents, boolean isLast, Runnable onAppended) {
+        public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
             workers.submitTask(() -> {
                 try {
                     writeDocuments(documents, isLast);
@@ -138,7 +151,13 @@ final class RocksImporter implements AutoCloseable {
         @Override
         public void commit() {
             if (usage.documentCount() > 0) {
-                committer.commitImport(arcId, usage, this::ingestFile);
+                committer.commitImport(arcId, usage, () -> {
+                    List<KeyRange> lostRanges = ingestFile();
+                    pendingImports.remove(this);
+                    return lostRanges;
+                });
+            } else {
+                pendingImports.remove(this);
             }
         }
 
@@ -147,7 +166,7 @@ final class RocksImporter implements AutoCloseable {
             workers.submitTask(this::deleteFile);
         }
 
-        private synchronized void writeDocuments(List<EncodedDocument> documents, boolean isLast)
+        private synchronized void writeDocuments(List<StoredDocument> documents, boolean isLast)
                 throws RocksDBException {
             if (isAborted) {
                 return;
@@ -161,8 +180,9 @@ final class RocksImporter implements AutoCloseable {
                 extent = new Interval(start, documents.getLast().position().getSuccessor());
             }
             StoredUsage total = usage;
-            for (EncodedDocument received : documents) {
-                EncodedDocument document = database.getDictionaries().compressDocument(received);
+            for (StoredDocument received : documents) {
+                EncodedDocument document =
+                        database.getDictionaries().compressDocument(EncodedDocument.ofPlain(received));
                 fileWriter.put(
                         RecordCodec.encodeKey(keyPrefix, document.position()), RecordCodec.encodeValue(document));
                 total = total.add(RecordCodec.computeUsage(document));
@@ -218,6 +238,7 @@ final class RocksImporter implements AutoCloseable {
 
         private synchronized void deleteFile() throws IOException {
             isAborted = true;
+            pendingImports.remove(this);
             closeWriter();
             Files.deleteIfExists(file);
         }

@@ -159,28 +159,48 @@ final class SpaceReclaimer implements AutoCloseable {
             }
             if (isFullCompactionDue()) {
                 ranges.addAll(takeRanges());
-                compactAllTables();
+                compactAllTables(true);
                 ranges.clear();
             }
         } catch (RocksDBException exception) {
-            if (!DataDisk.isOutOfSpace(exception)
-                    && !RocksErrors.hasStatus(exception, Status.Code.Incomplete)
-                    && !database.restoreAfterFailure(exception)) {
-                database.reportDamageOrThrow(exception);
-            }
+            throwUnlessTransient(exception);
         } finally {
             database.getAccessLock().unlock();
             restoreRanges(ranges);
         }
     }
 
+    /** Compacts on the calling thread. Returns false if it must be repeated. */
+    boolean tryFullCompaction(boolean includesDocuments) throws RocksDBException, IOException {
+        database.getAccessLock().lock();
+        try {
+            compactAllTables(includesDocuments);
+            return true;
+        } catch (RocksDBException exception) {
+            throwUnlessTransient(exception);
+            return false;
+        } finally {
+            database.getAccessLock().unlock();
+        }
+    }
+
+    private void throwUnlessTransient(RocksDBException exception) throws RocksDBException {
+        if (!DataDisk.isOutOfSpace(exception)
+                && !RocksErrors.hasStatus(exception, Status.Code.Incomplete)
+                && !database.restoreAfterFailure(exception)) {
+            database.reportDamageOrThrow(exception);
+        }
+    }
+
     /** The metadata holds documents too, in prepared transactions. */
-    private void compactAllTables() throws RocksDBException, IOException {
+    private void compactAllTables(boolean includesDocuments) throws RocksDBException, IOException {
         Horizon horizon = Horizon.measureHorizon(database.rocks());
         database.flushMemtables(true);
         database.rocks().compactRange(database.metadata(), null, null, compactionOptions);
-        database.rocks().compactRange(database.documents(), null, null, compactionOptions);
-        schedule.recordCompaction(horizon);
+        if (includesDocuments) {
+            database.rocks().compactRange(database.documents(), null, null, compactionOptions);
+            schedule.recordCompaction(horizon);
+        }
     }
 
     private synchronized boolean isFullCompactionDue() {

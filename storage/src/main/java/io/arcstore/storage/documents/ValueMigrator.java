@@ -6,6 +6,7 @@ import io.arcstore.storage.common.CallbackDispatcher;
 import io.arcstore.storage.common.WorkerPool;
 import io.arcstore.storage.encoding.RecordCodec;
 import io.arcstore.storage.space.DataDisk;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.rocksdb.ReadOptions;
@@ -14,8 +15,8 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 
 /**
- * Compresses the values that were stored before the first dictionary, in one pass over the keys. A step reads and rewrites
- * its keys under the write lock, so it undoes no write, and stores its progress in the same batch.
+ * Rewrites values in one pass over the keys: those that were stored before the first dictionary, and those of dictionaries that
+ * are being erased. A step reads and rewrites its keys under the write lock, so it undoes no write.
  */
 final class ValueMigrator implements AutoCloseable {
     private static final long BYTES_PER_SECOND = 16 << 20;
@@ -31,10 +32,7 @@ final class ValueMigrator implements AutoCloseable {
     private final WorkerPool thread;
     private final AtomicBoolean isStarted = new AtomicBoolean();
 
-    /** Empty at the end. */
-    private volatile byte[] nextKey = {0};
-
-    private long pauseNanos;
+    private final Pass firstPass = new Pass(Set.of());
 
     ValueMigrator(
             RocksDatabase database,
@@ -48,18 +46,23 @@ final class ValueMigrator implements AutoCloseable {
         this.usage = usage;
         this.dispatcher = dispatcher;
         thread = new WorkerPool("arcstore-migrator", 1, dispatcher);
-        database.scanMetadata(RecordCodec.MIGRATION_PREFIX, (_, value) -> nextKey = value);
+        database.scanMetadata(RecordCodec.MIGRATION_PREFIX, (_, value) -> firstPass.nextKey = value);
     }
 
     boolean isComplete() {
-        return nextKey.length == 0;
+        return firstPass.nextKey.length == 0;
     }
 
     /** Starts the pass if the store has a dictionary. Any thread may call it, any number of times. */
     void startIfDue() {
         if (database.getDictionaries().findCompressor() != null && !isStarted.getAndSet(true)) {
-            thread.submitTask(this::runSteps);
+            thread.submitTask(firstPass::runSteps);
         }
+    }
+
+    /** Returns when no value needs one of {@code obsoleteIds}. No new value may use them. */
+    void rewriteValues(Set<Integer> obsoleteIds) throws RocksDBException, InterruptedException {
+        new Pass(obsoleteIds).runSteps();
     }
 
     /** The dispatcher must be stopped first. */
@@ -68,52 +71,77 @@ final class ValueMigrator implements AutoCloseable {
         thread.close();
     }
 
-    private void runSteps() throws RocksDBException, InterruptedException {
-        while (!isComplete() && !dispatcher.isStopped()) {
-            pauseNanos = RETRY_NANOS;
-            // Until a compaction, a rewritten value takes space twice.
-            if (!disk.getSpace().isFull() && !writer.hasMarks()) {
-                writer.writeInternalBatch(this::fillStep);
-            }
-            dispatcher.pauseUnlessStopped(pauseNanos);
-        }
-    }
+    private final class Pass {
+        private final Set<Integer> obsoleteIds;
 
-    private void fillStep(WriteBatch batch) throws RocksDBException {
-        if (writer.getDamageTable().isActive()) {
-            return;
-        }
-        long byteCount = 0;
-        try (ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
-                RocksIterator iterator = database.rocks().newIterator(options)) {
-            for (iterator.seek(nextKey); iterator.isValid() && byteCount < STEP_BYTES; iterator.next()) {
-                byte[] key = iterator.key();
-                byte[] value = iterator.value();
-                rewriteValue(key, value, batch);
-                byteCount += key.length + value.length;
-                nextKey = RecordCodec.getSuccessor(key);
-            }
-            iterator.status();
-            nextKey = iterator.isValid() ? nextKey : new byte[0];
-            pauseNanos = TimeUnit.SECONDS.toNanos(byteCount) / BYTES_PER_SECOND;
-        } catch (RocksDBException exception) {
-            if (!database.restoreAfterFailure(exception)) {
-                database.reportDamageOrThrow(exception);
-            }
-        }
-        batch.put(database.metadata(), PROGRESS_KEY, nextKey);
-    }
+        /** Empty at the end. */
+        private volatile byte[] nextKey = {0};
 
-    private void rewriteValue(byte[] key, byte[] value, WriteBatch batch) throws RocksDBException {
-        Position position = new Position(RecordCodec.decodeKeySuffix(key));
-        EncodedDocument stored = RecordCodec.decodeValue(position, value, value.length);
-        EncodedDocument compressed = database.getDictionaries().compressDocument(stored);
-        if (compressed.dictionaryId() != stored.dictionaryId()) {
-            batch.put(key, RecordCodec.encodeValue(compressed));
-            usage.recordRewrite(
-                    RecordCodec.decodeKeyPrefix(key),
-                    position,
-                    RecordCodec.computeUsage(compressed).subtract(RecordCodec.computeUsage(stored)));
+        private long pauseNanos;
+
+        Pass(Set<Integer> obsoleteIds) {
+            this.obsoleteIds = obsoleteIds;
+        }
+
+        private void runSteps() throws RocksDBException, InterruptedException {
+            while (nextKey.length > 0) {
+                pauseNanos = RETRY_NANOS;
+                // Until a compaction, a rewritten value takes space twice.
+                if (!disk.getSpace().isFull() && !writer.hasMarks()) {
+                    writer.writeInternalBatch(this::fillStep);
+                }
+                dispatcher.pauseUnlessStopped(pauseNanos);
+            }
+        }
+
+        private void fillStep(WriteBatch batch) throws RocksDBException {
+            if (writer.getDamageTable().isActive()) {
+                return;
+            }
+            long byteCount = 0;
+            long jsonBytes = 0;
+            try (ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
+                    RocksIterator iterator = database.rocks().newIterator(options)) {
+                for (iterator.seek(nextKey);
+                        iterator.isValid() && Math.max(byteCount, jsonBytes) < STEP_BYTES;
+                        iterator.next()) {
+                    byte[] key = iterator.key();
+                    byte[] value = iterator.value();
+                    jsonBytes += rewriteValue(key, value, batch);
+                    byteCount += key.length + value.length;
+                    nextKey = RecordCodec.getSuccessor(key);
+                }
+                iterator.status();
+                nextKey = iterator.isValid() ? nextKey : new byte[0];
+                pauseNanos = TimeUnit.SECONDS.toNanos(byteCount) / BYTES_PER_SECOND;
+            } catch (RocksDBException exception) {
+                if (!database.restoreAfterFailure(exception)) {
+                    database.reportDamageOrThrow(exception);
+                }
+            }
+            // An erasure starts again after a restart: an earlier release may have used its dictionaries.
+            if (obsoleteIds.isEmpty()) {
+                batch.put(database.metadata(), PROGRESS_KEY, nextKey);
+            }
+        }
+
+        /** Returns the size of the JSON text, which can be thousands of times that of {@code value}. */
+        private int rewriteValue(byte[] key, byte[] value, WriteBatch batch) throws RocksDBException {
+            Position position = new Position(RecordCodec.decodeKeySuffix(key));
+            EncodedDocument stored = RecordCodec.decodeValue(position, value, value.length);
+            DictionaryTable dictionaries = database.getDictionaries();
+            EncodedDocument compressed = dictionaries.compressDocument(
+                    obsoleteIds.contains(stored.dictionaryId())
+                            ? EncodedDocument.ofPlain(dictionaries.decompressDocument(stored))
+                            : stored);
+            if (compressed.dictionaryId() != stored.dictionaryId()) {
+                batch.put(key, RecordCodec.encodeValue(compressed));
+                usage.recordRewrite(
+                        RecordCodec.decodeKeyPrefix(key),
+                        position,
+                        RecordCodec.computeUsage(compressed).subtract(RecordCodec.computeUsage(stored)));
+            }
+            return stored.jsonBytes();
         }
     }
 }

@@ -15,6 +15,7 @@ public final class RecordCodec {
     public static final int DAMAGE_PREFIX = 2;
     public static final int DICTIONARY_PREFIX = 3;
     public static final int MIGRATION_PREFIX = 4;
+    public static final int TRAINING_TIME_PREFIX = 5;
 
     static final int VERSION_BYTES = Long.BYTES;
 

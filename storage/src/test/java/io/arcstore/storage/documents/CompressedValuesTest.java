@@ -20,12 +20,16 @@ import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreOperation.AddDictionary;
 import io.arcstore.storage.api.StoreOperation.DeleteDocument;
 import io.arcstore.storage.api.StoreOperation.PutDocument;
+import io.arcstore.storage.api.StoreSnapshot;
 import io.arcstore.storage.api.StoreView;
+import io.arcstore.storage.common.CallbackDispatcher;
 import io.arcstore.storage.encoding.StoredUsage;
 import io.arcstore.storage.space.DataDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,16 +37,21 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
 
 class CompressedValuesTest extends StoreContract<RocksDocumentStore> {
     private static final long ARC_ID = 1;
     private static final int ROOT_COUNT = 1000;
     private static final int CHILD_COUNT = 8;
+    private static final String SECRET = "Zq8Xv3JwK9pYb6Hn2RtU7mGc4LfD";
     private static final String SHARED_TEXT = "Returns are accepted within thirty days of the delivery";
 
     private final TestEventLoop loop = new TestEventLoop();
@@ -51,6 +60,7 @@ class CompressedValuesTest extends StoreContract<RocksDocumentStore> {
     private RocksDocumentStore store;
     private DataDisk disk;
     private long lastVersion;
+    private Duration erasureDeadline = Duration.ofDays(2);
 
     @TempDir
     Path directory;
@@ -74,7 +84,13 @@ class CompressedValuesTest extends StoreContract<RocksDocumentStore> {
         closeStore();
         try {
             disk = DataDisk.open(directory);
-            store = RocksDocumentStore.open(directory, disk, true, 16 << 20, loop, loop::recordFatalError);
+            store = RocksDocumentStore.open(
+                    directory,
+                    disk,
+                    true,
+                    16 << 20,
+                    erasureDeadline,
+                    new CallbackDispatcher(loop, loop::recordFatalError));
             return store;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -141,7 +157,7 @@ class CompressedValuesTest extends StoreContract<RocksDocumentStore> {
     }
 
     @Test
-    void importKeepsTheBytesThatAnotherStoreHasCompressed() {
+    void importCompressesItsDocumentsAsAWriteDoes() {
         writeAllRoots("order");
         CompressionDictionary dictionary = trainDictionary().orElseThrow();
         writeBatch(List.of(new AddDictionary(dictionary)));
@@ -151,9 +167,9 @@ class CompressedValuesTest extends StoreContract<RocksDocumentStore> {
         assertThat(directory.toFile().mkdir()).isTrue();
         openTrackedStore();
 
-        DocumentImport documentImport = store.startImport(ARC_ID, 0);
-        awaitCallback(callback -> documentImport.appendEncoded(sent, true, callback));
         writeBatch(List.of(new AddDictionary(dictionary)));
+        DocumentImport documentImport = store.startImport(ARC_ID, 0);
+        awaitCallback(callback -> documentImport.append(List.copyOf(expected.values()), true, callback));
         documentImport.commit();
         awaitCallback(store::flush);
 
@@ -199,6 +215,105 @@ class CompressedValuesTest extends StoreContract<RocksDocumentStore> {
                 .filteredOn(document -> document.dictionaryId() == EncodedDocument.PLAIN)
                 .hasSize(3);
         assertDocumentsAndUsage();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, ROOT_COUNT})
+    void deletedSharedTextLeavesEveryFileAndTheOtherDocumentsStay(int remainingRootCount) {
+        writeAndDeleteSharedSecret(remainingRootCount);
+        erasureDeadline = Duration.ofSeconds(1);
+        restartStore();
+
+        runUntil(() -> !isSecretStored());
+
+        assertDocumentsAndUsage();
+        restartStore();
+        assertDocumentsAndUsage();
+        assertThat(listEncoded())
+                .allMatch(document -> (document.dictionaryId() == EncodedDocument.PLAIN) == (remainingRootCount == 1));
+    }
+
+    @Test
+    void dictionaryWithoutATrainingTimeIsErasedAtOnce() throws RocksDBException {
+        CompressionDictionary dictionary = writeAndDeleteSharedSecret(ROOT_COUNT);
+        try (WriteBatch batch = new WriteBatch()) {
+            batch.delete(store.getDatabase().metadata(), DictionaryTable.encodeTimeKey(dictionary.id()));
+            store.getDatabase().writeBatch(batch);
+        }
+        awaitCallback(store::flush);
+        restartStore();
+
+        runUntil(() -> !isSecretStored());
+
+        assertDocumentsAndUsage();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotAndImportKeepTheirDictionaryUntilTheyEnd(boolean isImport) {
+        erasureDeadline = Duration.ofSeconds(1);
+        openTrackedStore();
+        writeAllRoots(SECRET);
+        writeBatch(List.of(new AddDictionary(trainDictionary().orElseThrow())));
+        runUntil(store::isMigrationComplete);
+        Runnable completion = isImport ? startImport() : startSnapshotRead();
+        writeAllRoots("order");
+        // The deadline has to pass for the test to show that the erasure waits.
+        long endNanos = System.nanoTime() + 4 * erasureDeadline.toNanos();
+        runUntil(() -> System.nanoTime() - endNanos > 0);
+
+        completion.run();
+        runUntil(() -> !isSecretStored());
+
+        assertDocumentsAndUsage();
+    }
+
+    private Runnable startImport() {
+        DocumentImport documentImport = store.startImport(ARC_ID, 0);
+        awaitCallback(callback ->
+                documentImport.append(List.of(createPut(ROOT_COUNT, 0, "order").document()), true, callback));
+        return () -> {
+            documentImport.commit();
+            writeBatch(List.of());
+        };
+    }
+
+    private Runnable startSnapshotRead() {
+        StoredDocument captured = expected.firstEntry().getValue();
+        StoreSnapshot snapshot = store.openSnapshot();
+        return () -> {
+            StoredDocument found =
+                    awaitResult(callback -> snapshot.read(view -> view.findDocument(0, captured.position()), callback));
+            snapshot.close();
+            assertThat(found.json()).isEqualTo(captured.json());
+        };
+    }
+
+    private CompressionDictionary writeAndDeleteSharedSecret(int remainingRootCount) {
+        writeAllRoots(SECRET);
+        CompressionDictionary dictionary = trainDictionary().orElseThrow();
+        writeBatch(List.of(new AddDictionary(dictionary), new StoreOperation.DeleteInterval(ARC_ID, 0, Interval.ALL)));
+        expected.clear();
+        writeRoots(remainingRootCount, "order");
+        awaitCallback(store::flush);
+        assertThat(new String(dictionary.content(), ISO_8859_1)).contains(SECRET);
+        assertThat(isSecretStored()).isTrue();
+        return dictionary;
+    }
+
+    private boolean isSecretStored() {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path file : paths.filter(path -> !Files.isDirectory(path) && !path.endsWith("ballast"))
+                    .toList()) {
+                if (Files.readString(file, ISO_8859_1).contains(SECRET)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException | UncheckedIOException _) {
+            // A compaction has replaced the file by one that was not listed.
+            return true;
+        }
     }
 
     private void assertDocumentsAndUsage() {
@@ -252,7 +367,11 @@ class CompressedValuesTest extends StoreContract<RocksDocumentStore> {
     }
 
     private void writeAllRoots(String kind) {
-        for (int root = 0; root < ROOT_COUNT; root++) {
+        writeRoots(ROOT_COUNT, kind);
+    }
+
+    private void writeRoots(int rootCount, String kind) {
+        for (int root = 0; root < rootCount; root++) {
             List<StoreOperation> batch = new ArrayList<>();
             for (int child = 0; child < CHILD_COUNT; child++) {
                 batch.add(createPut(root, child, kind));

@@ -3,7 +3,6 @@ package io.arcstore.verification.simulation.environment;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 
 import io.arcstore.model.CompressionDictionary;
-import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
@@ -112,9 +111,8 @@ public final class SimulatedDocumentStore implements DocumentStore {
         List<StoreOperation.PutDocument> puts = new ArrayList<>();
         return new DocumentImport() {
             @Override
-            public void appendEncoded(List<EncodedDocument> documents, boolean isLast, Runnable onAppended) {
-                for (EncodedDocument plain : documents) {
-                    StoredDocument document = new StoredDocument(plain.position(), plain.version(), plain.payload());
+            public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
+                for (StoredDocument document : documents) {
                     puts.add(new StoreOperation.PutDocument(arcId, keyPrefix, document));
                 }
                 disk.loop.post(disk.drawLatency(), onAppended);
