@@ -3,6 +3,7 @@ package io.arcstore.server;
 import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.storage.DataDirectory;
 import io.arcstore.storage.common.CorruptDataException;
+import io.arcstore.storage.common.ReopenRequiredException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,20 @@ public final class NodeRunner {
 
     /** Returns after {@link #requestStop}, or throws the reason why the node cannot continue. */
     public void runNode() throws IOException {
+        while (true) {
+            try {
+                runInDirectory();
+                return;
+            } catch (CompletionException failure) {
+                if (!(failure.getCause() instanceof ReopenRequiredException cause)) {
+                    throw failure;
+                }
+                LOGGER.warn("The node opens its stores again: {}", cause.getMessage());
+            }
+        }
+    }
+
+    private void runInDirectory() throws IOException {
         try (DataDirectory directory = DataDirectory.open(
                 configuration.dataDirectory(), configuration.member().id())) {
             while (!runUnlessCorrupt(directory)) {

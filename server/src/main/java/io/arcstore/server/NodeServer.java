@@ -16,6 +16,7 @@ import io.arcstore.server.net.NodeLoop;
 import io.arcstore.server.net.NodeNetwork;
 import io.arcstore.storage.DataDirectory;
 import io.arcstore.storage.SavedDirectory;
+import io.arcstore.storage.common.ReopenRequiredException;
 import io.arcstore.storage.log.SharedMemoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,20 +114,18 @@ final class NodeServer implements AutoCloseable {
 
     /** After a failed sync, the page cache can show records that are not on the disk. */
     private void reportStoreFailure(Throwable failure) {
-        restartMemory.invalidateWatermark();
+        if (!(failure instanceof ReopenRequiredException)) {
+            restartMemory.invalidateWatermark();
+        }
         loop.reportFailure(failure);
     }
 
     private Node recoverNode(NodePorts ports) {
         node = new Node(configuration.member().id(), NodeOptions.createDefault(configuration.heapBytes()), ports);
         network.attachNode(node);
-        node.start();
+        node.start(joiner::checkIdentity);
         node.addTopologyListener(() -> loop.defer(this::stopIfRemoved));
 
-        Topology topology = node.getTopology();
-        if (topology != null) {
-            joiner.checkIdentity(topology);
-        }
         historyProber.start(node);
         return node;
     }

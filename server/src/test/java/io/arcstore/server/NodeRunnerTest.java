@@ -7,7 +7,6 @@ import io.arcstore.client.Addresses;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Member;
 import io.arcstore.model.planner.InitialPlacement;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
@@ -59,7 +58,6 @@ class NodeRunnerTest {
     }
 
     @Test
-    @ExpectedFailure("does not have expected binary content")
     void startThatIsRefusedForItsAddressChangesNeitherTheWatermarkNorTheLog() throws IOException {
         assertRefusalChangesNothing(createMember(), "belongs to the member at " + member.address());
     }

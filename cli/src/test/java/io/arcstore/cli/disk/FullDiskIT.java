@@ -90,4 +90,24 @@ class FullDiskIT {
             roots.verifyRoots();
         }
     }
+
+    @Test
+    void growthIsRefusedAndDeletesAndRestartsWorkWithoutAFreeInode() throws IOException {
+        try (SmallFileSystem disk = SmallFileSystem.mount(directory, DISK_MEBIBYTES);
+                TestCluster cluster = TestCluster.start(disk.path(), 1);
+                IncompressibleRoots roots = new IncompressibleRoots(cluster)) {
+            roots.addRoots(20);
+
+            disk.limitInodes(0);
+            roots.addUntilDiskFull();
+            roots.deleteOldestRoots(5);
+            cluster.signalNode("n1", "KILL");
+            cluster.run("cluster", "start").requireSuccess();
+            roots.deleteOldestRoots(5);
+
+            disk.limitInodes(10_000);
+            roots.addRoots(20);
+            roots.verifyRoots();
+        }
+    }
 }

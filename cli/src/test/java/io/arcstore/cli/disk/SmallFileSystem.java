@@ -36,6 +36,18 @@ record SmallFileSystem(Path path) implements AutoCloseable {
         }
     }
 
+    /** Leaves {@code freeCount} inodes. */
+    void limitInodes(int freeCount) throws IOException {
+        String script = "mount -o remount,nr_inodes=$(($(df --output=iused \"$1\" | tail -n 1) + $2)) \"$1\"";
+        // The remount is refused if a file was created since the count.
+        String error;
+        int attemptCount = 0;
+        do {
+            error = runCommand("sh", "-c", script, "sh", path.toString(), Integer.toString(freeCount));
+        } while (!error.isEmpty() && ++attemptCount < 100);
+        assertThat(error).isEmpty();
+    }
+
     void deleteFiller() throws IOException {
         Files.delete(path.resolve(FILLER_FILE));
     }

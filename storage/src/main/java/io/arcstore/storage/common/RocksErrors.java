@@ -14,6 +14,8 @@ public final class RocksErrors {
             Pattern.compile("unsupported (format_version|checksum type)|newer version|future feature|unknown tag");
 
     private static final Pattern LOST_CONTENT = Pattern.compile("While pread|\\.sst: No such file or directory");
+    private static final Pattern MANIFEST_QUOTA =
+            Pattern.compile("/(MANIFEST-[0-9]+|[0-9]+\\.dbtmp): Disk quota exceeded");
     private static final Pattern TABLE_NAME = Pattern.compile("/([0-9]+\\.sst)");
 
     private RocksErrors() {}
@@ -37,6 +39,14 @@ public final class RocksErrors {
     public static void throwUnlessDamage(RocksDBException exception) throws RocksDBException {
         if (!isDamage(exception)) {
             throw exception;
+        }
+    }
+
+    /** RocksDB recovers from ENOSPC on its manifest, but after EDQUOT it repeats that error for every write and flush. */
+    public static void throwIfReopenRequired(RocksDBException exception) {
+        String message = String.valueOf(exception.getMessage());
+        if (MANIFEST_QUOTA.matcher(message).find()) {
+            throw new ReopenRequiredException("RocksDB has stopped its writes after '" + message + "'");
         }
     }
 

@@ -214,7 +214,14 @@ public final class RocksDatabase implements AutoCloseable {
     }
 
     void writeBatch(WriteBatch batch) throws RocksDBException {
-        disk.runWithSpace(() -> rocks().write(writeOptions, batch));
+        disk.runWithSpace(() -> {
+            try {
+                rocks().write(writeOptions, batch);
+            } catch (RocksDBException exception) {
+                RocksErrors.throwIfReopenRequired(exception);
+                throw exception;
+            }
+        });
     }
 
     /** Any thread may call it. */
@@ -236,6 +243,7 @@ public final class RocksDatabase implements AutoCloseable {
             }
         } catch (RocksDBException exception) {
             listener.setFlushRequestFailed(true);
+            RocksErrors.throwIfReopenRequired(exception);
             throw exception;
         } finally {
             getAccessLock().unlock();

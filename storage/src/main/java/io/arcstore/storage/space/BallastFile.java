@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.arcstore.storage.common.DurableFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -11,6 +12,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -31,6 +33,20 @@ public record BallastFile(Path path) {
         BallastFile ballast = new BallastFile(dataDirectory.resolve(NAME));
         long missingBytes = Math.max(0, BYTES_PER_START - dataDirectory.toFile().getUsableSpace());
         ballast.resizeTo(Math.max(0, ballast.getByteCount() - missingBytes));
+        InodeBallast.of(dataDirectory).releaseForStart();
+    }
+
+    /** Returns whether a new file of {@code byteCount} fits into {@code dataDirectory}. */
+    static boolean canAllocate(Path dataDirectory, long byteCount) throws IOException {
+        BallastFile probe = new BallastFile(dataDirectory.resolve(NAME + DurableFiles.TEMPORARY_SUFFIX));
+        try {
+            probe.resizeTo(byteCount);
+            return probe.getByteCount() == byteCount;
+        } catch (IOException _) {
+            return false;
+        } finally {
+            Files.deleteIfExists(probe.path);
+        }
     }
 
     long getByteCount() {

@@ -33,6 +33,8 @@ public final class DataDisk implements AutoCloseable {
     /** Keeps the state from alternating with every flush. */
     private static final Duration RESUME_DELAY = Duration.ofSeconds(2);
 
+    private static final Duration LIMIT_PROBE_INTERVAL = Duration.ofSeconds(1);
+
     /** Only a start gets this part of the ballast. */
     private static final long START_BALLAST_BYTES = 6 << 20;
 
@@ -43,6 +45,9 @@ public final class DataDisk implements AutoCloseable {
     private final long totalBytes;
     private final long availableBytes;
     private final BallastFile ballast;
+    private final InodeBallast inodeBallast;
+    private final Thread pollingThread =
+            Thread.ofPlatform().name("arcstore-disk").daemon().unstarted(this::pollUntilClosed);
     private volatile DiskSpace space;
     private volatile boolean isDebtUrgent;
     private volatile boolean isClosed;
@@ -54,6 +59,10 @@ public final class DataDisk implements AutoCloseable {
     private @Nullable Supplier<StoreFootprint> storePoller;
     private StoreFootprint lastFootprint = StoreFootprint.EMPTY;
     private long resumeNanos = System.nanoTime();
+    private long nextLimitProbeNanos = resumeNanos;
+    private boolean isInodeBallastComplete;
+    private boolean isQuotaSuspected;
+    private boolean isAtHiddenLimit;
 
     public interface Operation<T extends @Nullable Object, E extends Exception> {
         T run() throws E;
@@ -70,13 +79,14 @@ public final class DataDisk implements AutoCloseable {
         availableBytes =
                 computeAvailableBytes(totalBytes, fileStore.getUsableSpace(), sumFileBytes(directory.toFile()));
         ballast = new BallastFile(directory.resolve(BallastFile.NAME));
+        inodeBallast = InodeBallast.of(directory);
         space = measureBudget(StoreFootprint.EMPTY).toDiskSpace(false);
     }
 
     public static DataDisk open(Path directory) throws IOException {
         BallastFile.releaseForStart(directory);
         DataDisk disk = new DataDisk(directory);
-        Thread.ofPlatform().name("arcstore-disk").daemon().start(disk::pollUntilClosed);
+        disk.pollingThread.start();
         return disk;
     }
 
@@ -196,18 +206,35 @@ public final class DataDisk implements AutoCloseable {
         try {
             lastFootprint = storePoller.get();
             DiskBudget budget = measureBudget(lastFootprint);
+            probeHiddenLimits(budget);
             // The budget counts the debt of compactions as spare, but that does not return on a contended disk.
-            if (budget.lacksSpace(space.isFull()) || contention.isProbeLost()) {
+            if (budget.lacksSpace(space.isFull()) || contention.isProbeLost() || isAtHiddenLimit) {
                 resumeNanos = System.nanoTime() + RESUME_DELAY.toNanos();
             }
             isDebtUrgent = budget.isDebtUrgent();
             publishSpace(budget.toDiskSpace(System.nanoTime() - resumeNanos < 0));
-            resizeBallast(budget);
+            if (!isAtHiddenLimit || !isQuotaSuspected) {
+                resizeBallast(budget);
+            }
             return budget.getPollInterval();
         } catch (IOException failure) {
             logFailure(failure);
             return isOutOfSpace(failure) ? RETRY_DELAY : DELAY_AFTER_FAILURE;
         }
+    }
+
+    /** After a blocked write, tests for the limits that the free space does not show: a quota, and the number of inodes. */
+    private void probeHiddenLimits(DiskBudget budget) throws IOException {
+        if (isAtHiddenLimit && System.nanoTime() - nextLimitProbeNanos < 0) {
+            return;
+        }
+        nextLimitProbeNanos = System.nanoTime() + LIMIT_PROBE_INTERVAL.toNanos();
+        long probeBytes = DiskBudget.MIN_BALLAST_BYTES + budget.getStepBytes();
+        isQuotaSuspected = isQuotaSuspected
+                && budget.freeBytes() > 2 * probeBytes
+                && !BallastFile.canAllocate(directory, probeBytes);
+        isInodeBallastComplete = isInodeBallastComplete || inodeBallast.tryFill();
+        isAtHiddenLimit = isQuotaSuspected || !isInodeBallastComplete;
     }
 
     private void resizeBallast(DiskBudget budget) throws IOException {
@@ -236,7 +263,12 @@ public final class DataDisk implements AutoCloseable {
 
     /** Returns whether all of {@code requestedBytes} was granted. Another program can win every release, so each is charged to the limiter. */
     private synchronized boolean releaseForBlockedWrite(long requestedBytes) {
+        isQuotaSuspected = true;
+        isInodeBallastComplete = false;
+        // With ample space the next measurement is a second away, in which admitted writes could take all ballast.
+        LockSupport.unpark(pollingThread);
         try {
+            inodeBallast.releaseForWrite();
             long byteCount =
                     releaseLimiter.grantRelease(measureBudget(lastFootprint), requestedBytes, System.nanoTime());
             return releaseBallast(byteCount, START_BALLAST_BYTES) && byteCount == requestedBytes;

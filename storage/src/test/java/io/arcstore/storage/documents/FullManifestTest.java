@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.arcstore.model.Interval;
+import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.common.DurableFiles;
 import io.arcstore.storage.space.BallastFile;
 import java.io.IOException;
@@ -13,6 +16,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDBException;
 
-/** The disk has space for the table of a flush, but not for its record in the manifest. */
+/** The store has no ballast, and the disk lacks the space for a flush or for its record in the manifest. */
 class FullManifestTest {
     private static final int PAGE_BYTES = 4096;
 
@@ -30,7 +34,7 @@ class FullManifestTest {
     @Test
     @Timeout(120)
     void repeatedFlushSucceedsOnceSpaceIsFree() throws Exception {
-        assumeTrue(runCommand("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", directory.toString()), "needs root");
+        mountSmallDisk();
         try (ModelledStore store = new ModelledStore(directory)) {
             RocksDatabase database = store.getStore().getDatabase();
             failManifestWrite(store, database);
@@ -44,8 +48,43 @@ class FullManifestTest {
             assertThat(database.rocks().getAggregatedLongProperty("rocksdb.num-immutable-mem-table"))
                     .isZero();
         } finally {
-            assertThat(runCommand("umount", "--lazy", directory.toString())).isTrue();
+            unmountDisk();
         }
+    }
+
+    @Test
+    @Timeout(120)
+    @ExpectedFailure("the free bytes after the deletes")
+    void deletesFreeSpaceAfterAnotherProgramHasTakenTheBallast() throws Exception {
+        mountSmallDisk();
+        try (ModelledStore store = new ModelledStore(directory)) {
+            store.writeLastLevelTable(4000);
+            Path filler = directory.resolve("filler");
+            fillAllButPages(0);
+            DurableFiles.deleteDirectory(directory.resolve("links"));
+            assertThatIOException()
+                    .isThrownBy(() -> Files.write(filler, new byte[32 << 20], StandardOpenOption.APPEND));
+
+            store.writeChanges(List.of(new StoreOperation.DeleteInterval(
+                    0, 0, new Interval(ModelledStore.encodeChild(0, 1), ModelledStore.encodeChild(0, 3999)))));
+            for (int attempt = 0; attempt < 50 && directory.toFile().getUsableSpace() < 1 << 20; attempt++) {
+                Thread.sleep(100);
+            }
+
+            assertThat(directory.toFile().getUsableSpace())
+                    .as("the free bytes after the deletes")
+                    .isGreaterThanOrEqualTo(1 << 20);
+        } finally {
+            unmountDisk();
+        }
+    }
+
+    private void mountSmallDisk() throws IOException, InterruptedException {
+        assumeTrue(runCommand("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", directory.toString()), "needs root");
+    }
+
+    private void unmountDisk() throws IOException, InterruptedException {
+        assertThat(runCommand("umount", "--lazy", directory.toString())).isTrue();
     }
 
     /** Flushes with one free page for the table of each column family, until the manifest needs a page too. */

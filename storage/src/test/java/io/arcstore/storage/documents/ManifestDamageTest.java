@@ -95,9 +95,8 @@ class ManifestDamageTest {
     /** Returns the manifest of the image. */
     private Path createCrashImage() throws IOException {
         synchronized (store.getStore().getDatabase().getCopies()) {
-            Files.createDirectory(crashImage.resolve("copies"));
             try (Stream<Path> files = Files.walk(directory)) {
-                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                for (Path file : files.skip(1).toList()) {
                     Files.copy(file, crashImage.resolve(directory.relativize(file)));
                 }
             }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDiskTest {
@@ -40,6 +41,24 @@ class DataDiskTest {
         assertThatThrownBy(() -> disk.runWithSpace(() -> failFirstAttempts(5, noSpace)))
                 .isSameAs(noSpace);
         assertThat(attemptCount).hasValue(2);
+    }
+
+    /** No block can be allocated in /dev/full, which makes the first probe fail as it does under a quota. */
+    @Test
+    @Timeout(60)
+    void diskIsFullWhileAQuotaRefusesAllocations() throws IOException, InterruptedException {
+        try (DataDisk disk = DataDisk.open(directory)) {
+            disk.setStorePoller(() -> StoreFootprint.EMPTY);
+            Files.createSymbolicLink(directory.resolve("ballast.tmp"), Path.of("/dev/full"));
+
+            disk.runWithSpace(() -> failFirstAttempts(1, new IOException("Disk quota exceeded")));
+            disk.applyBudget();
+
+            assertThat(disk.getSpace().isFull()).isTrue();
+            while (disk.getSpace().isFull()) {
+                Thread.sleep(disk.applyBudget());
+            }
+        }
     }
 
     @Test

@@ -1,0 +1,65 @@
+package io.arcstore.storage.space;
+
+import io.arcstore.storage.common.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Empty files that keep inodes from other programs, as the {@link BallastFile} keeps blocks. */
+record InodeBallast(Path directory) {
+    private static final int FILE_COUNT = 96;
+    private static final int FILES_PER_START = 24;
+
+    /** The tables of one flush, with their copies and sidecars. */
+    private static final int FILES_PER_RELEASE = 8;
+
+    static InodeBallast of(Path dataDirectory) {
+        return new InodeBallast(dataDirectory.resolve("ballast-inodes"));
+    }
+
+    /** Creates the missing files, and returns false if the file system has no room for all. */
+    boolean tryFill() throws IOException {
+        return tryCreateFiles(FILE_COUNT - listFiles().size());
+    }
+
+    /** Releases as many inodes as a start lacks. */
+    void releaseForStart() throws IOException {
+        ensureFreeInodes(FILES_PER_START, 0);
+    }
+
+    /** Releases as many inodes as a flush lacks, but not those for a start. */
+    void releaseForWrite() throws IOException {
+        ensureFreeInodes(FILES_PER_RELEASE, FILES_PER_START);
+    }
+
+    /** Java has no count of the free inodes, and that would omit a quota. So this takes the free ones first. */
+    private void ensureFreeInodes(int inodeCount, int retainedCount) throws IOException {
+        if (Files.isDirectory(directory)) {
+            var _ = tryCreateFiles(inodeCount);
+            for (Path file :
+                    listFiles().stream().skip(retainedCount).limit(inodeCount).toList()) {
+                Files.deleteIfExists(file);
+            }
+        }
+    }
+
+    private boolean tryCreateFiles(int fileCount) throws IOException {
+        try {
+            Files.createDirectories(directory);
+            for (int index = 0; index < fileCount; index++) {
+                Files.createTempFile(directory, "", "");
+            }
+            return true;
+        } catch (IOException failure) {
+            if (!DataDisk.isOutOfSpace(failure)) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
+    private List<Path> listFiles() throws IOException {
+        return DurableFiles.listFiles(directory, "*");
+    }
+}
