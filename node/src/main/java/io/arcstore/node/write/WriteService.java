@@ -382,12 +382,24 @@ public final class WriteService {
         }
 
         private boolean addsData() {
-            for (Mutation mutation : write.mutations()) {
-                if (mutation.json().length > 0) {
+            List<Mutation> mutations = write.mutations();
+            for (int index = 0; index < mutations.size(); index++) {
+                if (mutations.get(index).json().length > 0 && !isExistenceCheckOfDelete(mutations, index)) {
                     return true;
                 }
             }
             return false;
+        }
+
+        /** No condition requires just existence, so a delete that needs it follows an empty patch, such as "0" or "{}". */
+        private static boolean isExistenceCheckOfDelete(List<Mutation> mutations, int index) {
+            Mutation patch = mutations.get(index);
+            return patch.kind() == Mutation.Kind.PATCH
+                    && patch.json().length <= "{}".length()
+                    && index + 1 < mutations.size()
+                    && List.of(Mutation.Kind.DELETE, Mutation.Kind.DELETE_SUBTREE)
+                            .contains(mutations.get(index + 1).kind())
+                    && mutations.get(index + 1).position().equals(patch.position());
         }
 
         private boolean isAnyDiskFull(Arc arc) {

@@ -5,6 +5,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.cluster.Reply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,5 +48,19 @@ class FullOwnersTest extends Scenario {
         assertThat(awaitErrorCode(admittedWrite)).isNull();
         assertThat(awaitErrorCode(client.put(BILLING, NEW_VALUE))).isEqualTo(ErrorCode.DISK_FULL);
         assertThat(awaitErrorCode(client.delete(PROFILE))).isNull();
+    }
+
+    /** The gateway sends such a batch for a DELETE with {@code If-Match: *}. */
+    @Test
+    void deleteThatRequiresAnExistingDocumentSucceedsOnFullDisks() {
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        OWNERS.forEach(nodeId -> enableUntilHealed(cluster.getNode(nodeId)::setDiskFull));
+        cluster.runFor(SECOND);
+        List<Mutation> guardedDelete = List.of(Mutation.patch(PROFILE, "{}"), Mutation.delete(PROFILE));
+
+        assertThat(awaitErrorCode(client.write(List.of(Mutation.patch(PROFILE, "{}"), Mutation.delete(BILLING)))))
+                .isEqualTo(ErrorCode.DISK_FULL);
+        assertThat(awaitErrorCode(client.write(guardedDelete))).isNull();
+        assertThat(awaitErrorCode(client.write(guardedDelete))).isEqualTo(ErrorCode.NOT_FOUND);
     }
 }
