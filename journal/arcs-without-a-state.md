@@ -1,0 +1,32 @@
+# Arcs that no command brought back
+
+## How it showed
+
+Independent testers found three cases on real processes. In each, every override timed out.
+
+| Case | Cause |
+|---|---|
+| The surviving log ends before a split, by log damage or because its owner was down | The parent still covered the children, and only a split creates a state for them. |
+| The survivor has missed a move | Its membership named a former owner, which never votes. |
+| With factor 1, the only owner restarts empty, as `recover --lost` advises | No replica has a state, so nobody stands for election. |
+
+A survivor that has skipped a split by a snapshot, and a controller without any copy, are the same as the first and the last.
+
+## Fix
+
+During an override, the topology decides which arcs exist and who votes in them.
+
+- An election counts the owners of the topology if the log has missed a completed move. All of them must vote or be declared lost.
+- `RecoverArc` narrows the parent to its extent in the topology. The rest becomes a retained range.
+- If no surviving owner has a state of an arc, the one with the newest retained range creates it again (`ArcRecreator`), after the others have saved theirs.
+  Without any range, that needs `--accept-log-loss`, and the arc starts empty. The controller is created from the topology. The new state has term 0, so every real replica outranks it.
+
+We rejected letting the parent create the children as a split does. A child that lives on elsewhere would then lose its elections to the stale copy.
+
+## Tests
+
+`LostCommitsTest`, `RecoverCommandIT.arcsOfAnEmptiedOnlyOwnerStartEmpty`.
+
+## Cost
+
+It needs format version 6. Before a finalization, start the lost nodes empty, finalize, and repeat the command. An arc that is created again has no recorded results of writes.
