@@ -1,6 +1,7 @@
 package io.arcstore.node;
 
 import io.arcstore.controller.ControllerHost;
+import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
@@ -250,7 +251,7 @@ public final class Node implements NodeEndpoint {
                                 + " cannot save the writes that the override may drop; its server log has the cause"));
             case Request.DeclareNodesLost declare -> {
                 replicas.declareNodesLost(declare.nodeIds(), declare.acceptsLogLoss());
-                if (!declare.acceptsLogLoss() || !declare.nodeIds().isEmpty()) {
+                if (!declare.acceptsLogLoss() || !declare.nodeIds().isEmpty() || hasControllerLostEntries()) {
                     getHistoryGuard().overrideEvidence();
                 }
                 responder.accept(new Response.Done());
@@ -467,6 +468,12 @@ public final class Node implements NodeEndpoint {
         confirmer.flush();
         context.log().flush();
         context.outbox().flush();
+    }
+
+    /** Its lost epochs then also count as evidence of an old disk. */
+    private boolean hasControllerLostEntries() {
+        ArcReplica replica = replicas.find(Arc.CONTROLLER_ID);
+        return replica != null && replica.getRaft().isBlockedByLogLoss();
     }
 
     private boolean isHandedOver() {

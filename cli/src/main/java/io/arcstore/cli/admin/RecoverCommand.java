@@ -76,12 +76,8 @@ public final class RecoverCommand extends AdminCommand {
         }
         requireSurvivingMajorities(status.topology(), lostNodeIds);
         int leaderlessCount = findLeaderlessArcIds(status).size();
-        if (acceptsLogLoss && lostNodeIds.isEmpty()) {
-            if (findLeaderlessArcIds(status).contains(Arc.CONTROLLER_ID)) {
-                overrideEvidenceOfLostEpochs(client, status, reachableNodeIds);
-            } else {
-                requireFinalizedIfPossible(status);
-            }
+        if (acceptsLogLoss && !findLeaderlessArcIds(status).contains(Arc.CONTROLLER_ID)) {
+            requireFinalizedIfPossible(status);
         }
         sendOverride(client, reachableNodeIds, new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss));
         waitForLeaders(client);
@@ -121,14 +117,6 @@ public final class RecoverCommand extends AdminCommand {
         return own.canApply(whole)
                 || (own.divergesFrom(whole)
                         && Topology.create(whole).getHistory().supersedes(own.getHistory()));
-    }
-
-    /** A controller that has lost entries is behind the epochs that its nodes have seen, which looks like an old disk. */
-    private static void overrideEvidenceOfLostEpochs(
-            ArcstoreClient client, ClusterStatus status, List<String> nodeIds) {
-        if (StatusSummary.compute(status).arcsWithLogLoss().contains(Arc.CONTROLLER_ID)) {
-            sendOverride(client, nodeIds, new Request.DeclareNodesLost(List.of()));
-        }
     }
 
     /** Earlier releases cannot apply the entry that protects the batches and pages of a split root after a loss. */

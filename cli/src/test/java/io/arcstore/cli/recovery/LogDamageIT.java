@@ -8,7 +8,6 @@ import io.arcstore.client.ArcstoreClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,15 +71,7 @@ class LogDamageIT {
             client.put("lost/1", ("\"lost-text" + "x".repeat(6 * BLOCK_BYTES) + '"').getBytes(UTF_8));
             RecoveryFixture.stopNodes(cluster, "KILL");
         }
-        Path segment = RecoveryFixture.listSegments(cluster, "n1").getLast();
-        byte[] content = Files.readAllBytes(segment);
-        int offset = RecoveryFixture.readContent(segment).indexOf("lost-text");
-        Arrays.fill(content, offset, isEndErased ? content.length : offset + 4 * BLOCK_BYTES, (byte) 0);
-        Files.write(segment, content);
-        cluster.run("cluster", "start-node", "n1").requireSuccess();
-
-        TestCluster.waitUntil(
-                "status reports the loss", () -> cluster.run("status").output().contains("--accept-log-loss"));
+        RecoveryFixture.eraseLogAndRestart(cluster, "lost-text", isEndErased ? Integer.MAX_VALUE : 4 * BLOCK_BYTES);
         cluster.run("get", "lost/1").requireFailure(1, "UNAVAILABLE");
         cluster.run("cluster", "recover", "--accept-log-loss").requireSuccess();
         RecoveryFixture.assertDocuments(cluster, DOCUMENT_COUNT, DOCUMENT_BYTES);

@@ -7,6 +7,7 @@ import io.arcstore.cli.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +46,18 @@ final class RecoveryFixture {
         for (var node : cluster.getFile().nodes()) {
             cluster.signalNode(node.id(), signal);
         }
+    }
+
+    /** Zeroes up to {@code byteCount} bytes of the log of the stopped n1 from the first {@code text}, and starts it. */
+    static void eraseLogAndRestart(TestCluster cluster, String text, int byteCount) throws IOException {
+        Path segment = listSegments(cluster, "n1").getLast();
+        byte[] content = Files.readAllBytes(segment);
+        int offset = readContent(segment).indexOf(text);
+        Arrays.fill(content, offset, offset + Math.min(byteCount, content.length - offset), (byte) 0);
+        Files.write(segment, content);
+        cluster.run("cluster", "start-node", "n1").requireSuccess();
+        TestCluster.waitUntil(
+                "status reports the loss", () -> cluster.run("status").output().contains("--accept-log-loss"));
     }
 
     static Path getLogDirectory(TestCluster cluster, String nodeId) throws IOException {

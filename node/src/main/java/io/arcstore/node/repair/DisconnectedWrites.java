@@ -30,10 +30,15 @@ final class DisconnectedWrites {
     private final ReplicaRegistry replicas;
     private final SavedFiles files;
     private final Scheduler scheduler;
+
+    /** Their files are pending too. */
+    private final RollbackCopies rollbackCopies;
+
     private boolean mayHavePendingFiles = true;
     private boolean hasLastSaveFailed;
 
-    DisconnectedWrites(ReplicaRegistry replicas, SavedFiles files, Scheduler scheduler) {
+    DisconnectedWrites(ReplicaRegistry replicas, SavedFiles files, Scheduler scheduler, RollbackCopies rollbackCopies) {
+        this.rollbackCopies = rollbackCopies;
         this.replicas = replicas;
         this.files = files;
         this.scheduler = scheduler;
@@ -67,7 +72,10 @@ final class DisconnectedWrites {
                         .anyMatch(replica -> !replica.listDisconnectedSlices().isEmpty())) {
             saveWrites(/* isPermanent= */ false);
         }
-        if (mayHavePendingFiles && replicas.listDurableReplicas().stream().noneMatch(DurableReplica::hasLostEntries)) {
+        mayHavePendingFiles |= rollbackCopies.hasRanges();
+        if (mayHavePendingFiles
+                && !rollbackCopies.runMaintenance()
+                && replicas.listDurableReplicas().stream().noneMatch(DurableReplica::hasLostEntries)) {
             mayHavePendingFiles = false;
             try {
                 files.deletePendingFiles();

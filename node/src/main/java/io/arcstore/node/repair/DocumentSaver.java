@@ -37,7 +37,11 @@ final class DocumentSaver {
 
     /** Saves what the store holds: in a replica of any age, in a retained range, under a mark, or in a damaged table. */
     void saveIntervals(RepairRequest.SaveIntervals request, Consumer<Response> responder) {
-        store.readSnapshot(view -> runFileTask(() -> appendDocuments(view, request)), responder);
+        saveIntervals(request, /* isPending= */ false, responder);
+    }
+
+    void saveIntervals(RepairRequest.SaveIntervals request, boolean isPending, Consumer<Response> responder) {
+        store.readSnapshot(view -> runFileTask(() -> appendDocuments(view, request, isPending)), responder);
     }
 
     /** Saves the affected mutations of {@code reader}, and then answers with its outcomes. */
@@ -55,7 +59,8 @@ final class DocumentSaver {
         store.computeOffLoop(() -> runFileTask(() -> new RepairResponse.SavedFileList(files.listFiles())), responder);
     }
 
-    private Response appendDocuments(StoreView view, RepairRequest.SaveIntervals request) throws IOException {
+    private Response appendDocuments(StoreView view, RepairRequest.SaveIntervals request, boolean isPending)
+            throws IOException {
         String name = "documents-arc" + request.arcId() + "-" + request.fileId();
         List<SavedFiles.Line> lines = new ArrayList<>();
         long byteCount = 0;
@@ -78,14 +83,14 @@ final class DocumentSaver {
                     lines.add(new SavedFiles.Line(position, "document", document.json()));
                     byteCount += document.getByteCount();
                     if (byteCount >= MAX_APPEND_BYTES) {
-                        files.appendLines(name, false, lines);
+                        files.appendLines(name, isPending, lines);
                         lines.clear();
                         byteCount = 0;
                     }
                 }
             }
         }
-        files.appendLines(name, false, lines);
+        files.appendLines(name, isPending, lines);
         return new Response.Done();
     }
 

@@ -54,7 +54,8 @@ public final class RepairService {
         this.salvageProposer = new SalvageProposer(context, replicas);
         this.recreator = new ArcRecreator(context, replicas);
         this.scrubber = new Scrubber(context, replicas, pages);
-        this.disconnectedWrites = new DisconnectedWrites(replicas, savedFiles, context.scheduler());
+        this.disconnectedWrites = new DisconnectedWrites(
+                replicas, savedFiles, context.scheduler(), new RollbackCopies(context, replicas, saver));
     }
 
     public void runMaintenance() {

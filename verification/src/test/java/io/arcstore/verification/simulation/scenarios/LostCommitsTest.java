@@ -5,11 +5,13 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
+import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
@@ -245,6 +247,37 @@ class LostCommitsTest extends OutcomeScenario {
         acceptLogLoss();
 
         putValue(PROFILE, 2);
+    }
+
+    /** The script deletes the documents as release 0.2.0 does at its start. */
+    @Test
+    void retainedRangeThatARollbackDeletesIsSavedByAnOverride() {
+        MessageHold childChunks = holdMessages(envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk
+                && (chunk.arcId() != ARC_ID || !envelope.receiverId().equals("n3")));
+        flushStores();
+        cluster.getNode("n3").kill();
+        exceedRetainedLog();
+        splitBefore(PROFILE);
+        cluster.getNode("n3").start();
+        cluster.waitUntil("n3 has skipped the split", () -> getCounter("n3", "snapshots_installed") > 0);
+        storeVersionOnOwners(ClusterVersion.INITIAL);
+        restartThirdOwnerAfterFlush();
+
+        getDisk("n3")
+                .getStore()
+                .write(List.of(new StoreOperation.DeleteDocument(-1, 0, inspector.getPosition(PROFILE))), () -> {});
+        restartThirdOwnerAfterFlush();
+        callNode("n3", new Request.DeclareNodesLost(List.of(), true));
+
+        assertThat(listSavedValues("n3")).containsExactly(OLD_VALUE);
+        childChunks.stopCapturing();
+    }
+
+    private void restartThirdOwnerAfterFlush() {
+        getDisk("n3").getStore().flush(() -> {});
+        cluster.runFor(SECOND);
+        restartNodes(List.of("n3"));
+        cluster.runFor(SECOND);
     }
 
     private void assertBatchSucceedsAfterLostBatches() {

@@ -69,6 +69,14 @@ abstract class OutcomeScenario extends Scenario {
 
     /** Restarts the owners with a topology from before the last step of a finalization. */
     final void restartOwnersBeforeFinalization() {
+        storeVersionOnOwners(new ClusterVersion(ClusterVersion.INITIAL.enabled(), Release.CURRENT.formatVersion()));
+        flushStores();
+        restartNodes(OWNERS);
+        cluster.awaitHealthy();
+    }
+
+    /** Each owner has {@code version} after its next flush and restart. */
+    final void storeVersionOnOwners(ClusterVersion version) {
         Topology topology = cluster.getTopology();
         ClusterState finalized = topology.getCluster();
         ClusterState unfinalized = new ClusterState(
@@ -79,7 +87,7 @@ abstract class OutcomeScenario extends Scenario {
                 finalized.drainedNodeIds(),
                 finalized.isRebalancing(),
                 finalized.tokens(),
-                new ClusterVersion(ClusterVersion.INITIAL.enabled(), Release.CURRENT.formatVersion()),
+                version,
                 finalized.recoveries(),
                 finalized.removedAddresses());
         putMetadataOnOwners(
@@ -87,9 +95,6 @@ abstract class OutcomeScenario extends Scenario {
                 Codec.of(TopologyDelta.class)
                         .encode(new TopologyDelta(
                                 topology.getClusterId(), 0, topology.getEpoch(), unfinalized, List.of())));
-        flushStores();
-        restartNodes(OWNERS);
-        cluster.awaitHealthy();
     }
 
     /** Any change of the cluster state brings the owners the version that the controller has. */
