@@ -145,9 +145,10 @@ class ForkedHistoryTest {
         cluster.getNodes().forEach(SimulatedNode::start);
         cluster.runFor(30 * SECOND);
         assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"new\"");
-        // Any answer ends the state in which a node gets only requests for its topology.
-        callEveryNode(reader, new Request.GetNodeStatus());
-        callEveryNode(writer, new Request.GetNodeStatus());
+        // The first call finds its connection reset. The second connects again, without a request for the topology.
+        for (SimulatedClient client : List.of(reader, writer, reader, writer)) {
+            callEveryNode(client, new Request.GetNodeStatus());
+        }
 
         assertThat(reader.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(writer.put(PROFILE, "\"forked\"").awaitCompletion().findErrorCode())
