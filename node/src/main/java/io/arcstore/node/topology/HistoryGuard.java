@@ -7,6 +7,7 @@ import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -14,6 +15,7 @@ import io.arcstore.protocol.StalenessEvidence;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +37,12 @@ public final class HistoryGuard {
     /** More than two of the intervals at which a controller contacts its silent and its removed members. */
     private static final long RIVAL_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(25);
 
+    /** A node that is behind a client for less than this is only waiting for the push of an epoch. */
+    private static final long REPORT_CHECK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final NodeContext context;
+    private final Consumer<Runnable> topologyConfirmer;
+    private final DeferredTask reportCheck;
     private Consumer<Topology> rivalListener = _ -> {};
     private List<String> silentSeeds = List.of();
 
@@ -45,6 +52,7 @@ public final class HistoryGuard {
     /** A history that supersedes the one of this node. */
     private @Nullable History rivalHistory;
 
+    private Request.@Nullable ReportHistory signedReport;
     private boolean hasRivalTopology;
     private long lastRivalAnswerNanos;
     private boolean isPolling;
@@ -52,7 +60,10 @@ public final class HistoryGuard {
     private long clearanceEndNanos;
     private long overrideEndNanos;
 
-    public HistoryGuard(NodeContext context) {
+    /** {@code topologyConfirmer} runs a task once this node has every epoch that the controller had committed before. */
+    public HistoryGuard(NodeContext context, Consumer<Runnable> topologyConfirmer) {
+        this.topologyConfirmer = topologyConfirmer;
+        this.reportCheck = new DeferredTask(context.scheduler(), REPORT_CHECK_DELAY_NANOS, this::checkReport);
         this.context = context;
         this.clearanceEndNanos = context.getNanos();
         this.overrideEndNanos = clearanceEndNanos;
@@ -103,11 +114,37 @@ public final class HistoryGuard {
             return;
         }
         if (rivalHistory == null && history.supersedes(own.getHistory())) {
-            rivalHistory = history;
-            listOtherMemberIds().forEach(nodeId -> context.calls().call(nodeId, report, POLL_TIMEOUT_NANOS, _ -> {}));
+            yieldToReport(report);
         } else if (history.epoch() > reportedHistory.epoch() && !history.divergesFrom(own.getHistory())) {
             reportedHistory = history;
         }
+        if (rivalHistory == null && report.signature() != null && isAhead(history)) {
+            signedReport = report;
+            reportCheck.request();
+        }
+    }
+
+    /** Snapshots of whole machines continue without a recovery, so only a controller that lacks a reported epoch shows their fork. */
+    private void checkReport() {
+        Request.ReportHistory report = Objects.requireNonNull(signedReport);
+        if (!isAhead(report.history())) {
+            return;
+        }
+        topologyConfirmer.accept(() -> {
+            if (rivalHistory == null && isAhead(report.history()) && !isOverridden()) {
+                yieldToReport(report);
+            }
+        });
+    }
+
+    private boolean isAhead(History history) {
+        History own = context.topology().get().getHistory();
+        return history.epoch() > own.epoch() && !history.divergesFrom(own);
+    }
+
+    private void yieldToReport(Request.ReportHistory report) {
+        rivalHistory = report.history();
+        listOtherMemberIds().forEach(nodeId -> context.calls().call(nodeId, report, POLL_TIMEOUT_NANOS, _ -> {}));
     }
 
     /** Takes the topology of a history that diverges from the one of this node. */
@@ -204,13 +241,15 @@ public final class HistoryGuard {
 
     private void onTopologyChanged(TopologyDelta delta) {
         context.log().recordEpoch(delta.epoch());
-        if (delta.baseEpoch() > 0
-                && context.topology().get().getCluster().recoveries().stream()
-                        .anyMatch(recovery -> recovery.isForced() && recovery.epoch() > delta.baseEpoch())) {
+        History own = context.topology().get().getHistory();
+        boolean isForcedRecovery = delta.baseEpoch() > 0
+                && own.recoveries().stream()
+                        .anyMatch(recovery -> recovery.isForced() && recovery.epoch() > delta.baseEpoch());
+        if (isForcedRecovery) {
             context.log().forgetLaterEpoch();
         }
         if (rivalHistory != null
-                && !rivalHistory.supersedes(context.topology().get().getHistory())) {
+                && (rivalHistory.divergesFrom(own) ? !rivalHistory.supersedes(own) : isForcedRecovery)) {
             rivalHistory = null;
             hasRivalTopology = false;
         }

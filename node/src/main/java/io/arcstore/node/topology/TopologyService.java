@@ -70,7 +70,7 @@ public final class TopologyService {
         this.confirmTask = new DeferredTask(context.scheduler(), 0, this::startConfirmation);
         this.nextQueryNanos = context.getNanos();
         this.nextWholeQueryNanos = nextQueryNanos;
-        this.historyGuard = new HistoryGuard(context);
+        this.historyGuard = new HistoryGuard(context, this::requestConfirmation);
     }
 
     public HistoryGuard getHistoryGuard() {
@@ -157,6 +157,10 @@ public final class TopologyService {
                     onCurrent);
             return;
         }
+        requestConfirmation(onCurrent);
+    }
+
+    private void requestConfirmation(Runnable onCurrent) {
         confirmations.add(new Confirmation(onCurrent, 0));
         confirmTask.request();
     }

@@ -115,7 +115,8 @@ public final class ClientAuthorizer {
     /** Older releases have no signatures. Until the finalization their reports can delay a recovery, but stop no node that serves. */
     private boolean needsNoSignature(Request.ReportHistory report) {
         Topology topology = topologySupplier.get();
-        return topology != null
+        return report.signature() == null
+                && topology != null
                 && topology.getCluster().getVersion().enabled() < SIGNED_HISTORY_VERSION
                 && !report.history().divergesFrom(topology.getHistory());
     }

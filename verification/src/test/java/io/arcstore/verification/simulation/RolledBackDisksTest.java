@@ -4,6 +4,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.Request;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,6 +124,65 @@ class RolledBackDisksTest {
         assertThat(witnessIds).containsExactly("n2");
     }
 
+    @Test
+    void snapshotsOfAllMachinesStopServingAtTheReportOfALaterEpoch() {
+        List<Runnable> restorations = snapshotMachines();
+        cluster.getOperator().awaitDrain(List.of("n1"));
+        cluster.getOperator().awaitResume();
+        putProfile("\"new\"");
+        Request report = new Request.ReportHistory(
+                cluster.getTopology().getClusterId(), cluster.getTopology().getHistory(), "signature");
+        restoreMachines(restorations);
+
+        cluster.getOperator().callNode("n1", new Request.GetNodeStatus()).awaitCompletion();
+        cluster.getOperator().callNode("n1", report).awaitCompletion();
+        startAndAssertUnavailable();
+
+        SimulatedClient operator = cluster.createClient();
+        cluster.getNodeIds()
+                .forEach(nodeId -> operator.getProcess()
+                        .getRouter()
+                        .callNode(nodeId, new Request.DeclareNodesLost(List.of()), SECOND, _ -> {}));
+        cluster.runFor(5 * SECOND);
+        assertThat(operator.awaitJson(PROFILE)).isEqualTo("\"old\"");
+    }
+
+    @Test
+    @ExpectedFailure("a read from the past")
+    void snapshotsOfAllMachinesServeNoOldDocumentWithoutAWitness() {
+        List<Runnable> restorations = snapshotMachines();
+        putProfile("\"new\"");
+        restoreMachines(restorations);
+
+        startAndAssertUnavailable();
+    }
+
+    @Test
+    @ExpectedFailure("a read from the past")
+    void oldDisksServeNoOldDocumentAfterARebootWithoutAnyEvidence() {
+        List<Runnable> restorations = snapshotMachines();
+        putProfile("\"new\"");
+        restorations.forEach(Runnable::run);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+
+        startAndAssertUnavailable();
+    }
+
+    private List<Runnable> snapshotMachines() {
+        List<Runnable> restorations = cluster.getNodes().stream()
+                .map(SimulatedNode::killAndSnapshotMachine)
+                .toList();
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.awaitHealthy();
+        return restorations;
+    }
+
+    private void restoreMachines(List<Runnable> restorations) {
+        restorations.forEach(Runnable::run);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+    }
+
     private void putProfile(String json) {
         SimulatedClient client = cluster.createClient();
         client.setTimeout(30 * SECOND);
@@ -133,6 +194,7 @@ class RolledBackDisksTest {
         cluster.getNodes().forEach(SimulatedNode::start);
         cluster.runFor(20 * SECOND);
         assertThat(cluster.createClient().get(PROFILE).awaitCompletion().findErrorCode())
+                .as("a read from the past")
                 .isEqualTo(ErrorCode.UNAVAILABLE);
     }
 }
