@@ -71,7 +71,7 @@ final class DurableEndFile implements AutoCloseable {
 
     private static int computeChecksum(ByteBuffer content) {
         CRC32C checksum = new CRC32C();
-        checksum.update(content.array(), 0, CHECKSUM_OFFSET);
+        checksum.update(content.slice(0, CHECKSUM_OFFSET));
         return (int) checksum.getValue();
     }
 }
