@@ -39,7 +39,6 @@ Such a write can have been acknowledged in two cases: around the finalization of
 
 ## Recovery
 
-- A lagging owner can end a salvage with `STALE_EPOCH`, so that the command must be repeated.
 - An export to standard output that fails with `DATA_DAMAGED` ends in a truncated line.
 - A snapshot deletes a replica's old documents about 2 s before the new ones are durable. The sender still has them.
 - `cluster recover` ignores a node's refusal to save its documents.

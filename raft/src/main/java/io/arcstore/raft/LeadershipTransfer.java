@@ -77,15 +77,19 @@ final class LeadershipTransfer {
         String preferredId = replica.getTargetConfiguration().preferredLeader();
         boolean mustLeave = !host.canLead() || !membership.hasNode(replica.self.nodeId());
         boolean isSlow = replica.isSlow();
+        boolean isSuspended = host.isApplySuspended();
         boolean isPreferredReady =
                 preferredId != null && !preferredId.equals(replica.self.nodeId()) && isStable(preferredId);
-        if (!(mustLeave || isSlow || isPreferredReady) || !leader.isMembershipCommitted() || membership.isJoint()) {
+        if (!(mustLeave || isSlow || isSuspended || isPreferredReady)
+                || !leader.isMembershipCommitted()
+                || membership.isJoint()) {
             return null;
         }
         List<String> candidateIds = listCurrentFollowers(membership);
         if (!mustLeave) {
             candidateIds.removeIf(nodeId -> leader.hasApplyBacklog(nodeId)
-                    || !((isPreferredReady && nodeId.equals(preferredId))
+                    || !(isSuspended
+                            || (isPreferredReady && nodeId.equals(preferredId))
                             || (isSlow && host.getSpeed(nodeId) == NodeSpeed.NORMAL)));
         }
         if (isSlow) {

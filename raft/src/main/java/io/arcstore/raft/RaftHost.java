@@ -48,6 +48,11 @@ public interface RaftHost {
     /** Returns whether the state machine is so far behind that, as a leader, this replica would delay its first writes. */
     boolean hasApplyBacklog();
 
+    /** Returns whether the state machine applies no entry until it is repaired, so that any voter without a backlog should lead. */
+    default boolean isApplySuspended() {
+        return false;
+    }
+
     /** Returns the nodes that may hold a voting replica, by the topology known here. */
     List<String> getInvolvedNodes();
 

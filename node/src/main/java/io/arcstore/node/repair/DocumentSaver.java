@@ -16,7 +16,9 @@ import io.arcstore.storage.api.StoreView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Saves the documents and writes that a salvage is about to drop on this node. */
@@ -25,6 +27,7 @@ final class DocumentSaver {
 
     private final BufferedStore store;
     private final SavedFiles files;
+    private final Map<RepairRequest, List<Consumer<Response>>> respondersByRequest = new HashMap<>();
 
     private interface FileTask {
         Response run() throws IOException;
@@ -41,22 +44,41 @@ final class DocumentSaver {
     }
 
     void saveIntervals(RepairRequest.SaveIntervals request, boolean isPending, Consumer<Response> responder) {
-        store.readSnapshot(view -> runFileTask(() -> appendDocuments(view, request, isPending)), responder);
+        runOnce(
+                request,
+                responder,
+                callback -> store.readSnapshot(
+                        view -> runFileTask(() -> appendDocuments(view, request, isPending)), callback));
     }
 
     /** Saves the affected mutations of {@code reader}, and then answers with its outcomes. */
     void saveMutations(RepairRequest.PrepareReplay request, UnappliedLogReader reader, Consumer<Response> responder) {
-        store.computeOffLoop(
-                () -> runFileTask(() -> {
-                    new MutationSaver(files, request.arcId(), request.fileId(), /* isPending= */ false)
-                            .saveEarlierMutations(reader.getAffectedMutations());
-                    return new RepairResponse.OutcomeList(reader.getLogs());
-                }),
-                responder);
+        runOnce(
+                request,
+                responder,
+                callback -> store.computeOffLoop(
+                        () -> runFileTask(() -> {
+                            new MutationSaver(files, request.arcId(), request.fileId(), /* isPending= */ false)
+                                    .saveEarlierMutations(reader.getAffectedMutations());
+                            return new RepairResponse.OutcomeList(reader.getLogs());
+                        }),
+                        callback));
     }
 
     void listFiles(Consumer<Response> responder) {
         store.computeOffLoop(() -> runFileTask(() -> new RepairResponse.SavedFileList(files.listFiles())), responder);
+    }
+
+    /** A repetition of a request that is in progress gets its response, so that the records are not saved twice. */
+    private void runOnce(RepairRequest request, Consumer<Response> responder, Consumer<Consumer<Response>> task) {
+        List<Consumer<Response>> responders = respondersByRequest.computeIfAbsent(request, _ -> new ArrayList<>());
+        responders.add(responder);
+        if (responders.size() == 1) {
+            task.accept(response -> {
+                respondersByRequest.remove(request);
+                responders.forEach(waiting -> waiting.accept(response));
+            });
+        }
     }
 
     private Response appendDocuments(StoreView view, RepairRequest.SaveIntervals request, boolean isPending)

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -34,7 +35,7 @@ final class OwnerCalls {
     static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long LAG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-    private static final long LAG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final String nodeId;
     private final Scheduler scheduler;
@@ -92,31 +93,13 @@ final class OwnerCalls {
             ArcState state,
             List<Interval> intervals,
             Consumer<Map<String, Response>> callback) {
-        readFromCurrentSources(
-                replica, sourceIds, createRead(state, intervals), scheduler.getNanos() + LAG_TIMEOUT_NANOS, callback);
-    }
-
-    private void readFromCurrentSources(
-            ArcReplica replica,
-            List<String> sourceIds,
-            Request read,
-            long deadlineNanos,
-            Consumer<Map<String, Response>> callback) {
-        callSources(replica, sourceIds, read, _ -> false, responses -> {
-            List<String> laggingIds = sourceIds.stream()
-                    .filter(sourceId -> IntervalSource.isLagRefusal(Objects.requireNonNull(responses.get(sourceId))))
-                    .toList();
-            if (laggingIds.isEmpty() || scheduler.getNanos() - deadlineNanos >= 0) {
-                callback.accept(responses);
-                return;
-            }
-            scheduler.schedule(
-                    LAG_RETRY_NANOS,
-                    () -> readFromCurrentSources(replica, laggingIds, read, deadlineNanos, laterResponses -> {
-                        responses.putAll(laterResponses);
-                        callback.accept(responses);
-                    }));
-        });
+        repeatCalls(
+                sourceIds,
+                (peerIds, onResponses) ->
+                        callSources(replica, peerIds, createRead(state, intervals), _ -> false, onResponses),
+                IntervalSource::isLagRefusal,
+                scheduler.getNanos() + LAG_TIMEOUT_NANOS,
+                callback);
     }
 
     /**
@@ -129,7 +112,7 @@ final class OwnerCalls {
             Request read,
             Predicate<Response> isSufficient,
             Consumer<Map<String, Response>> callback) {
-        callNodes(peerIds, read, TIMEOUT_NANOS, isSufficient, responses -> {
+        callNodes(peerIds, read, isSufficient, responses -> {
             responses.replaceAll(
                     (peerId, response) -> IntervalSource.isLagRefusal(response) && isFormerOwner(replica, peerId)
                             ? IntervalSource.createEmptyContents()
@@ -156,14 +139,41 @@ final class OwnerCalls {
                 state.arc().id(), state.appliedIndex(), state.appliedTerm(), intervals, /* includesState= */ false);
     }
 
-    /** Calls this node too. {@code callback} gets the responses by node id. */
+    /**
+     * Calls this node too. {@code callback} gets the responses by node id. It repeats an unanswered request while its node is
+     * reachable, so that neither a lost message nor a paused owner costs the whole {@code timeoutNanos}.
+     */
     void callOwners(ArcReplica replica, Request request, long timeoutNanos, Consumer<Map<String, Response>> callback) {
-        callNodes(
+        repeatCalls(
                 Stream.concat(Stream.of(nodeId), listPeerIds(replica).stream()).toList(),
-                request,
-                timeoutNanos,
-                _ -> false,
+                (nodeIds, onResponses) -> callNodes(nodeIds, request, _ -> false, onResponses),
+                response ->
+                        response instanceof Response.ErrorResponse error && error.code() == ErrorCode.OUTCOME_UNKNOWN,
+                scheduler.getNanos() + timeoutNanos,
                 callback);
+    }
+
+    private void repeatCalls(
+            List<String> nodeIds,
+            BiConsumer<List<String>, Consumer<Map<String, Response>>> caller,
+            Predicate<Response> needsRepetition,
+            long deadlineNanos,
+            Consumer<Map<String, Response>> callback) {
+        caller.accept(nodeIds, responses -> {
+            List<String> remainingIds = nodeIds.stream()
+                    .filter(calledId -> needsRepetition.test(Objects.requireNonNull(responses.get(calledId))))
+                    .toList();
+            if (remainingIds.isEmpty() || scheduler.getNanos() - deadlineNanos >= 0) {
+                callback.accept(responses);
+                return;
+            }
+            scheduler.schedule(
+                    RETRY_NANOS,
+                    () -> repeatCalls(remainingIds, caller, needsRepetition, deadlineNanos, laterResponses -> {
+                        responses.putAll(laterResponses);
+                        callback.accept(responses);
+                    }));
+        });
     }
 
     /**
@@ -179,7 +189,6 @@ final class OwnerCalls {
     private void callNodes(
             List<String> nodeIds,
             Request request,
-            long timeoutNanos,
             Predicate<Response> isSufficient,
             Consumer<Map<String, Response>> callback) {
         Map<String, Response> responses = new LinkedHashMap<>();
@@ -197,7 +206,7 @@ final class OwnerCalls {
                 }
             };
             if (calledId.equals(nodeId) || peers.getState(calledId).isReachable()) {
-                calls.call(calledId, request, timeoutNanos, collector);
+                calls.call(calledId, request, TIMEOUT_NANOS, collector);
             } else {
                 collector.accept(
                         Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "node " + calledId + " is unreachable"));

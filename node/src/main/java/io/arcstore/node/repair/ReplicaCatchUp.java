@@ -72,7 +72,7 @@ final class ReplicaCatchUp {
             NodeContext context, ArcReplica replica, long previousIndex, Consumer<Response> responder) {
         ArcStateMachine machine = replica.findMachine();
         if (machine == null || !machine.isCatchingUp()) {
-            responder.accept(new Response.Done());
+            context.store().flush(() -> responder.accept(new Response.Done()));
             return;
         }
         long appliedIndex = machine.getAppliedIndex();

@@ -102,6 +102,12 @@ final class ArcRaftHost implements RaftHost {
     }
 
     @Override
+    public boolean isApplySuspended() {
+        ArcStateMachine machine = replica.findMachine();
+        return machine != null && machine.getDamage().isSuspended();
+    }
+
+    @Override
     public List<String> getInvolvedNodes() {
         Topology topology = context.topology().get();
         Placement placement = topology.findPlacement(replica.getArcId());

@@ -37,6 +37,10 @@ final class SavedDocumentsCheck {
                 && call.request() instanceof RepairRequest.SaveIntervals request) {
             for (String nodeId :
                     cluster.getTopology().getPlacement(request.arcId()).arc().owners()) {
+                // The request fails then, and the salvage empties nothing.
+                if (!cluster.getNode(nodeId).isRunning()) {
+                    continue;
+                }
                 request.intervals()
                         .forEach(interval -> addCopies(cluster.getNode(nodeId), request.keyPrefix(), interval));
                 addLoggedCopies(cluster.getNode(nodeId), request);

@@ -329,6 +329,19 @@ class DamageTest extends DamageScenario {
         assertThat(getCounter(nodeId, "snapshots_installed")).isPositive();
     }
 
+    /** Reads of the root wait for the outcome of the batch, which only a leader that has applied it can log. */
+    @Test
+    void suspendedLeaderHandsOverBeforeItsRebuildEnds() {
+        holdMessagesTo("n1", PeerMessage.SnapshotChunk.class);
+        damageOrders("n1", 1, 2);
+
+        patchOrders(0, 1, 2);
+        cluster.runFor(SECOND / 10);
+
+        assertThat(client.awaitJson(getOrder(1))).isEqualTo("{\"value\":1,\"patched\":true}");
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+    }
+
     @Test
     void entryThatSuspendsEveryReplicaIsAppliedAfterASalvage() {
         damageOrders("n1", 0, 1);

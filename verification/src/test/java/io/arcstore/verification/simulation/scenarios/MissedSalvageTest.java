@@ -64,6 +64,7 @@ class MissedSalvageTest extends DamageScenario {
                         || (envelope.message() instanceof PeerMessage.CallReply reply
                                 && reply.response() instanceof RepairResponse.IntervalContents contents
                                 && contents.isReplicaIntact())));
+        holdMessagesTo("n2", RaftMessage.TimeoutNow.class);
         callNode("n2", SALVAGE);
         assertThat(getCounter("n2", "emptied_ranges")).isOne();
         assertThat(awaitErrorCode(createClientOf("n2").get(getOrder(LOST_INDEX))))
@@ -98,6 +99,20 @@ class MissedSalvageTest extends DamageScenario {
 
         assertThat(salvage.awaitValue()).isEqualTo(new Response.Done());
         assertThat(getCounter("n1", "repaired_documents")).isPositive();
+    }
+
+    /** The repairs of the node wait for its salvage, so that must not wait for the timeout of a whole step. */
+    @Test
+    void salvageRepeatsALostRequest() {
+        damageLostOrder(OWNERS);
+        MessageHold saves = holdMessages(envelope -> hasCall(envelope, RepairRequest.SaveIntervals.class));
+        operator.callNode("n1", SALVAGE);
+        awaitHeldMessage(saves);
+
+        saves.stopCapturing();
+
+        cluster.waitUntil("n1 has emptied the order", () -> getCounter("n1", "emptied_ranges") > 0);
+        client.delete(getOrder(LOST_INDEX)).awaitValue();
     }
 
     /** Returns the task that ends the isolation of n3. */
