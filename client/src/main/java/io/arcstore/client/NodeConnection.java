@@ -50,6 +50,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Executor eventLoop;
     private final Runnable onClosed;
     private final Runnable flushTask = this::flushRequests;
+    private final NodeClock nodeClock = new NodeClock();
     private final Queue<RequestFrame> queuedRequests = new ArrayDeque<>();
     private @Nullable Channel channel;
     private String nodeId = "";
@@ -144,6 +145,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void onResponseFrame(ResponseFrame frame) {
+        if (frame.clockMillis() != 0) {
+            nodeClock.recordSample(frame.clockMillis(), System.nanoTime());
+        }
         if (frame.history() != null) {
             history = frame.history();
         }
@@ -223,6 +227,14 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
+    private RequestFrame addDeadline(RequestFrame frame) {
+        if (!(frame.request() instanceof Request.Write write)) {
+            return frame;
+        }
+        long deadlineNanos = System.nanoTime() + router.getRemainingNanos(frame.callId());
+        return new RequestFrame(frame.callId(), write.withDeadline(nodeClock.translateDeadline(deadlineNanos)));
+    }
+
     private void flushRequests() {
         isFlushScheduled = false;
         if (isClosed || channel == null || queuedRequests.isEmpty()) {
@@ -244,7 +256,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
                             ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(frame.request()));
                     eventLoop.execute(() -> router.onResponse(frame.callId(), errorResponse));
                 } else if (router.confirmSending(frame.callId(), nodeId, clusterId, history)) {
-                    Frames.writeFrame(Frames.REQUEST, frame, output);
+                    Frames.writeFrame(Frames.REQUEST, addDeadline(frame), output);
                     isAwaitingInput = true;
                 }
             }

@@ -231,7 +231,7 @@ public final class Node implements NodeEndpoint {
             case Request.TentativeRead tentative -> onRead(tentative.read(), tentative, channel, responder);
             case Request.Probe probe -> responder.accept(ConfirmingVoter.answerClientProbe(context, replicas, probe));
             case BackupRequest backup -> crossArc.onBackupRequest(backup, channel, responder);
-            case Request.Write write -> writes.onWrite(write, channel.getRequestClass(), responder);
+            case Request.Write write -> writes.onWrite(write, channel, responder);
             case Request.GetTopology get -> responder.accept(topologyService.answerRequest(get));
             case Request.ReportHistory report -> {
                 getHistoryGuard().onReport(report);

@@ -92,6 +92,8 @@ public sealed interface Request
      * @param isRetry whether an earlier attempt may have been applied: it had no answer, or OUTCOME_UNKNOWN. From then
      *     on the sender reports only a result, a final refusal or OUTCOME_UNKNOWN.
      * @param timing null if the call has just started. It is never logged.
+     * @param deadlineMillis the time of the node's clock for this connection from which the attempt must not be proposed, because its
+     *     call may have ended; or {@link #NO_DEADLINE}. It is never logged.
      */
     @Tag(25408)
     record Write(
@@ -105,10 +107,17 @@ public sealed interface Request
             List<Mutation> mutations,
 
             @OptionalField(1) @Since(CallTiming.FORMAT_VERSION) @Nullable
-            CallTiming timing)
+            CallTiming timing,
+
+            @OptionalField(2) @Since(Write.DEADLINE_VERSION) long deadlineMillis)
             implements Request {
         /** Is below the evicted index of every arc, so the attempt is never applied, and its refusal supplies a log index. */
         public static final long NO_LOW_WATERMARK = -1;
+
+        public static final long NO_DEADLINE = 0;
+
+        /** The format version that has {@link #deadlineMillis}. */
+        public static final int DEADLINE_VERSION = 6;
 
         public Write(
                 long arcId,
@@ -122,8 +131,26 @@ public sealed interface Request
             this(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations, null);
         }
 
+        public Write(
+                long arcId,
+                long arcEpoch,
+                RequestId id,
+                long lowWatermark,
+                boolean isRetry,
+                boolean isCrossArc,
+                Position root,
+                List<Mutation> mutations,
+                @Nullable CallTiming timing) {
+            this(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations, timing, NO_DEADLINE);
+        }
+
+        public Write withDeadline(long newDeadlineMillis) {
+            return new Write(
+                    arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations, timing, newDeadlineMillis);
+        }
+
         public Write withoutTiming() {
-            return timing == null
+            return timing == null && deadlineMillis == NO_DEADLINE
                     ? this
                     : new Write(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations);
         }

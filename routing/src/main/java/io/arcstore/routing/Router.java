@@ -17,6 +17,7 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.SignedHistory;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -84,6 +85,11 @@ public final class Router {
     /** Returns whether a queued request is still needed. If not, the caller drops it. */
     public boolean isRequestNeeded(long callId) {
         return dispatcher.confirmSending(callId);
+    }
+
+    /** Returns the time until the timeout of a request that {@link #confirmSending} has just confirmed. */
+    public long getRemainingNanos(long callId) {
+        return Objects.requireNonNull(dispatcher.findAttempt(callId)).call.deadlineNanos - dispatcher.getNanos();
     }
 
     /** Reports that no byte of a request has left or will leave this process. */

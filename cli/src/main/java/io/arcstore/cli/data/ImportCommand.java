@@ -26,7 +26,12 @@ public final class ImportCommand extends ClientCommand {
         Importer.Result result;
         try (InputStream input = DataFiles.openInput(file)) {
             RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
-            result = new Importer(client::batchAsync, rootDepths, progress::reportCount).importRecords(input);
+            WriteBarrier barrier = WriteBarrier.registerForShutdown();
+            result = new Importer(
+                            batch -> barrier.startWrite(() -> client.batchAsync(batch)),
+                            rootDepths,
+                            progress::reportCount)
+                    .importRecords(input);
         }
         Importer.Failure failure = result.failure();
         if (failure != null) {

@@ -23,6 +23,11 @@ public interface ReplyChannel {
         return DEFAULT_READ_TIMEOUT_NANOS;
     }
 
+    /** Returns the time of the clock to which the deadlines of writes on this channel refer, or 0 if it has none. */
+    default long getClockMillis() {
+        return 0;
+    }
+
     /** Returns whether no response can arrive any more. */
     default boolean isClosed() {
         return false;

@@ -8,6 +8,7 @@ import io.arcstore.model.RootDepths;
 import io.arcstore.node.core.ByteSemaphore;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ErrorResponses;
@@ -72,10 +73,10 @@ public final class WriteService {
         this.keyAdmission = new KeyAdmission(context, replicas);
     }
 
-    public void onWrite(Request.Write request, RequestClass requestClass, Consumer<Response> responder) {
+    public void onWrite(Request.Write request, ReplyChannel channel, Consumer<Response> responder) {
         Request.Write write = request.withoutTiming();
         context.counters().add(Counter.WRITES, write.canTakeEffect() ? 1 : 0);
-        Arrival arrival = new Arrival(context.getNanos(), requestClass, request.timing());
+        Arrival arrival = new Arrival(context.getNanos(), channel, request.timing(), request.deadlineMillis());
         if (WriteValidator.isLarge(write) && isNewForLeader(write)) {
             pacer.submitLargeWrite(
                     Mutation.countBytes(write.mutations()),
@@ -219,7 +220,7 @@ public final class WriteService {
         private void onDependenciesRead(long byteCount) {
             if (byteCount <= WorkingSet.MAX_JSON_BYTES || !isNewForLeader(write)) {
                 admit();
-            } else if (arrival.requestClass() == RequestClass.SMALL && !write.isRetry()) {
+            } else if (arrival.channel().getRequestClass() == RequestClass.SMALL && !write.isRetry()) {
                 refuse(
                         ErrorCode.TOO_LARGE,
                         "the write reads " + byteCount + " bytes, but its connection is for small requests");
@@ -250,6 +251,10 @@ public final class WriteService {
                 refuseKey(machine);
             } else if (early != null) {
                 onOutcome(early);
+            } else if (arrival.isExpired()) {
+                refuse(
+                        ErrorCode.UNAVAILABLE,
+                        "the deadline of the write passed before arc " + write.arcId() + " could log it");
             } else if (mustWait()) {
                 awaitAdmission();
             } else if (!write.isRetry() && proposalCount == 0 && isFenced(machine)) {

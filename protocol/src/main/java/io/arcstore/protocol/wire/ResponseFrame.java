@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param history that of the node when it sent the frame. It is null if it is the same as for the previous frame of the connection,
  *     before the node belongs to a cluster, and from a node below format version 6.
+ * @param clockMillis the positive time of a monotonic clock that the node keeps for this connection, or 0 if the frame omits it.
+ *     A node sends it only if it accepts writes with a deadline.
  */
 public record ResponseFrame(
         long callId,
         Response response,
-        @OptionalField(1) @Nullable SignedHistory history) {}
+        @OptionalField(1) @Nullable SignedHistory history,
+        @OptionalField(2) long clockMillis) {
+    public ResponseFrame(long callId, Response response, @Nullable SignedHistory history) {
+        this(callId, response, history, 0);
+    }
+}

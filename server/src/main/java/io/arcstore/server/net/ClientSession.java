@@ -35,6 +35,8 @@ final class ClientSession implements Session, ReplyChannel {
     /** Whatever the other clients hold, one with less blocked output than this is read, and one without any gets results of this size. */
     private static final long GUARANTEED_UNSENT_BYTES = 64 << 10;
 
+    private static final long CLOCK_SAMPLE_INTERVAL_MILLIS = 1000;
+
     private static final Codec<Long> CALL_ID = Codec.of(Long.class);
     private static final Response TOO_MANY_REQUESTS =
             Response.ErrorResponse.of(ErrorCode.OVERLOADED, "the node holds too many unanswered requests");
@@ -52,6 +54,8 @@ final class ClientSession implements Session, ReplyChannel {
     private final RequestBudget.Account account;
     private final ClientConcurrency.Client activity;
     private final RequestScheduler.ConnectionQueue queue;
+    private final long startNanos = System.nanoTime();
+    private long nextClockSampleMillis;
     private @Nullable Reservation largeFrameReservation;
     private @Nullable SignedHistory sentHistory;
 
@@ -157,6 +161,11 @@ final class ClientSession implements Session, ReplyChannel {
     }
 
     @Override
+    public long getClockMillis() {
+        return 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    @Override
     public boolean isClosed() {
         return connection.isClosed();
     }
@@ -228,10 +237,24 @@ final class ClientSession implements Session, ReplyChannel {
         }
         SignedHistory history = authorizer.signHistory();
         ResponseFrame frame = new ResponseFrame(
-                callId, version.downgradeResponse(response), Objects.equals(history, sentHistory) ? null : history);
+                callId,
+                version.downgradeResponse(response),
+                Objects.equals(history, sentHistory) ? null : history,
+                sampleClock(response));
         sentHistory = history;
         connection.send(output -> Frames.writeFrame(Frames.RESPONSE, frame, output));
         connection.flushIfLarge();
+    }
+
+    /** Every refusal has the clock, since its cause may be a deadline that the client has derived from an old sample. */
+    private long sampleClock(Response response) {
+        long clockMillis = getClockMillis();
+        boolean isDue = clockMillis >= nextClockSampleMillis || response instanceof Response.ErrorResponse;
+        if (!isDue || ConnectionVersion.getClusterVersion(version.node()).enabled() < Request.Write.DEADLINE_VERSION) {
+            return 0;
+        }
+        nextClockSampleMillis = clockMillis + CLOCK_SAMPLE_INTERVAL_MILLIS;
+        return clockMillis;
     }
 
     /** One authorized request, until its response. */
