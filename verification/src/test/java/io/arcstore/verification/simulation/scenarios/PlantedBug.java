@@ -142,7 +142,11 @@ enum PlantedBug implements Runnable {
                 List.of(
                         replaceCalls("raft.RaftLog", "observeTerm", 0),
                         replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
-            case TRUST_OLD_DISK -> List.of(replaceCalls("node.wal.SharedLog", "sequence", 0L));
+            case TRUST_OLD_DISK ->
+                // A peer would otherwise refuse the process before the scenario can show the loss.
+                List.of(
+                        replaceCalls("node.wal.SharedLog", "sequence", 0L),
+                        replaceCalls("node.topology.RollbackDetector", "refuseProcess", 0));
             case TRUST_UNSYNCED_TERM ->
                 List.of(redirectCalls("node.lifecycle.DurableReplica", "appendRequired", "append"));
             case IGNORE_LOST_ENTRIES -> List.of(replaceCalls("raft.Election", "mayHaveLostCommit", 0));
