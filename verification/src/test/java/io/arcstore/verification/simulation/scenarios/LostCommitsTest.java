@@ -260,6 +260,8 @@ class LostCommitsTest extends OutcomeScenario {
         splitBefore(PROFILE);
         cluster.getNode("n3").start();
         cluster.waitUntil("n3 has skipped the split", () -> getCounter("n3", "snapshots_installed") > 0);
+        // A topology that n3 has yet to store would replace the version.
+        cluster.runFor(3 * SECOND);
         storeVersionOnOwners(ClusterVersion.INITIAL);
         restartThirdOwnerAfterFlush();
 
@@ -270,6 +272,8 @@ class LostCommitsTest extends OutcomeScenario {
         callNode("n3", new Request.DeclareNodesLost(List.of(), true));
 
         assertThat(listSavedValues("n3")).containsExactly(OLD_VALUE);
+        storeVersionOnOwners(cluster.getTopology().getCluster().getVersion());
+        restartThirdOwnerAfterFlush();
         childChunks.stopCapturing();
     }
 
