@@ -64,13 +64,20 @@ final class SubmissionQueue {
     }
 
     private void startBatch() {
-        for (int count = 0; count < MAX_CALLS_PER_POLL; count++) {
-            Submission call = queue.poll();
-            if (call == null) {
-                break;
+        try {
+            for (int count = 0; count < MAX_CALLS_PER_POLL; count++) {
+                Submission call = queue.poll();
+                if (call == null) {
+                    break;
+                }
+                call.startCall();
             }
-            call.startCall();
+        } finally {
+            scheduleNextBatch();
         }
+    }
+
+    private void scheduleNextBatch() {
         isBatchScheduled.set(false);
         if (!queue.isEmpty() && !isBatchScheduled.getAndSet(true)) {
             // Netty polls the sockets before it looks at its timers again.

@@ -1,5 +1,6 @@
 package io.arcstore.model;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +20,7 @@ public record Coordinate(List<String> segments) {
             byteCount += validateSegment(segments, segment);
         }
         if (byteCount > Limits.MAX_COORDINATE_BYTES) {
-            throw createError(segments, "has " + byteCount + " bytes; the limit is " + Limits.MAX_COORDINATE_BYTES);
+            throw createLengthError(segments, byteCount);
         }
     }
 
@@ -67,6 +68,11 @@ public record Coordinate(List<String> segments) {
         }
         int start = path.startsWith("/") ? 1 : 0;
         int end = path.length() > start && path.endsWith("/") ? path.length() - 1 : path.length();
+        // Each segment takes about 50 bytes of heap, so the length is checked first.
+        if (end - start > Limits.MAX_COORDINATE_BYTES) {
+            int byteCount = path.substring(start, end).getBytes(StandardCharsets.UTF_8).length;
+            throw createLengthError(List.of(path), byteCount);
+        }
         return Arrays.asList(path.substring(start, end).split("/", -1));
     }
 
@@ -100,6 +106,10 @@ public record Coordinate(List<String> segments) {
             index += Character.charCount(codePoint);
         }
         return byteCount;
+    }
+
+    private static ArcstoreException createLengthError(List<String> segments, int byteCount) {
+        return createError(segments, "has " + byteCount + " bytes; the limit is " + Limits.MAX_COORDINATE_BYTES);
     }
 
     private static ArcstoreException createError(List<String> segments, String problem) {

@@ -3,6 +3,8 @@ package io.arcstore.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -39,6 +41,18 @@ class CoordinateTest extends ModelArbitraries {
             return;
         }
         assertThat(PositionCodec.decode(encodePath(path))).isEqualTo(coordinate);
+    }
+
+    @Test
+    void oversizedPathIsRefusedWithoutAnObjectPerSegment() {
+        String path = "a/".repeat(1_000_000) + "a";
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        assertRefused(path, "has 2000001 bytes");
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        assertRefused(path, "has 2000001 bytes");
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(5L * path.length());
     }
 
     @Test

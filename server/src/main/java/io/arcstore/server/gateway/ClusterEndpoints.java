@@ -1,6 +1,7 @@
 package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Role;
 import io.arcstore.server.gateway.json.ArcFields;
@@ -9,6 +10,7 @@ import io.arcstore.server.http.ApiRequest;
 import io.arcstore.server.http.Endpoint;
 import io.arcstore.server.http.Reply;
 import io.arcstore.server.monitoring.ProcessMetrics;
+import io.arcstore.server.security.BearerHeader;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +26,7 @@ final class ClusterEndpoints {
                 Endpoint.of(HttpMethod.GET, "/v1/locate/" + Endpoint.COORDINATE, ClusterEndpoints::locateCoordinate),
                 Endpoint.of(HttpMethod.GET, "/v1/status", ClusterEndpoints::getStatus)
                         .withQueryNames("arcs"),
-                Endpoint.of(HttpMethod.GET, "/metrics", (client, _) -> getMetrics(client, metrics)),
+                Endpoint.of(HttpMethod.GET, "/metrics", (client, request) -> getMetrics(client, request, metrics)),
                 Endpoint.ofPublic("/health", (_, _) -> CompletableFuture.completedFuture(createProbeReply())),
                 Endpoint.ofPublic("/ready", (client, _) -> checkReadiness(client)));
     }
@@ -46,12 +48,17 @@ final class ClusterEndpoints {
                         }));
     }
 
-    private static CompletableFuture<Reply> getMetrics(ArcstoreClient client, ProcessMetrics metrics) {
-        if (client instanceof AuthorizedClient limited) {
-            limited.token().requireClusterWide(Role.METRICS);
-        }
-        return CompletableFuture.supplyAsync(
-                () -> Reply.ofBytes(ProcessMetrics.CONTENT_TYPE, metrics.renderText(List.of())),
+    /** No node sees this request, so the gateway's own token must be resolved too. */
+    private static CompletableFuture<Reply> getMetrics(
+            ArcstoreClient client, ApiRequest request, ProcessMetrics metrics) {
+        CompletableFuture<AccessToken> permissions = client instanceof AuthorizedClient limited
+                ? CompletableFuture.completedFuture(limited.token())
+                : client.resolveTokenAsync(BearerHeader.parseToken(request.findHeader("Authorization")), 1);
+        return permissions.thenApplyAsync(
+                token -> {
+                    token.requireClusterWide(Role.METRICS);
+                    return Reply.ofBytes(ProcessMetrics.CONTENT_TYPE, metrics.renderText(List.of()));
+                },
                 Thread::startVirtualThread);
     }
 

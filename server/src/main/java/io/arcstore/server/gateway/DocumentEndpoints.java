@@ -26,10 +26,13 @@ import java.util.function.BiFunction;
 /** The endpoints that read and write documents. */
 final class DocumentEndpoints {
     private static final String DOCUMENT_PATH = "/v1/documents/" + Endpoint.COORDINATE;
-    private static final int MAX_READ_BODY_BYTES = 1 << 20;
+    private static final int MAX_READ_BODY_BYTES = 2 << 20;
 
-    /** The documents of a batch, and 2 KiB per operation for its other fields. */
-    private static final int MAX_BATCH_BODY_BYTES = Limits.MAX_BATCH_BYTES + Limits.MAX_BATCH_OPERATIONS * 2048;
+    /** A JSON escape takes up to six bytes for each byte of a coordinate. The other fields and white space get 1 KiB. */
+    private static final int MAX_OPERATION_FIELD_BYTES = 6 * Limits.MAX_COORDINATE_BYTES + 1024;
+
+    private static final int MAX_BATCH_BODY_BYTES =
+            Limits.MAX_BATCH_BYTES + Limits.MAX_BATCH_OPERATIONS * MAX_OPERATION_FIELD_BYTES;
 
     private static final int ESTIMATED_ENVELOPE_BYTES = 96;
 
@@ -69,7 +72,10 @@ final class DocumentEndpoints {
         Preconditions preconditions = Preconditions.parse(request);
         return client.getAsync(coordinate).thenApply(found -> {
             if (found.isEmpty()) {
-                return Reply.ofError(ErrorCode.NOT_FOUND, "'" + coordinate + "' has no document");
+                boolean expectsVersion = preconditions.ifMatch() != null && !preconditions.requiresAnyVersion();
+                return Reply.ofError(
+                        expectsVersion ? ErrorCode.CONDITION_FAILED : ErrorCode.NOT_FOUND,
+                        "'" + coordinate + "' has no document");
             }
             long version = found.get().getVersion();
             Reply reply = Reply.ofBytes(Reply.JSON_TYPE, found.get().getJson())

@@ -50,7 +50,8 @@ public final class Gateway implements AutoCloseable {
                 options.threadCount(), new DefaultThreadFactory("arcstore-gateway-worker", true));
         tls = options.tls();
         application = new GatewayApplication(new ProcessMetrics(tls), new BearerAuthenticator(client, token));
-        service = new HttpService<>(application, options.stallTimeout(), options.maxBufferedBytes(), workers);
+        service = new HttpService<>(
+                application, options.stallTimeout(), options.maxBufferedBytes(), options.maxConnectionCount(), workers);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)

@@ -38,7 +38,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves the requests of one connection, one at a time and in order. All state belongs to the event loop of the channel.
  *
- * <p>A request is routed, authenticated and checked against its size limit from its head alone. After a refusal its body
+ * <p>A request is routed, authenticated and checked against its size limit from its head alone. Its token is checked
+ * again before its handler runs, since the client decides when the body ends. After a refusal its body
  * is discarded, because most clients read the response only when they have sent everything.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -56,7 +57,11 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final LargeReplyBudget.Reservation replyReservation;
 
-    /** Input that arrived while {@link #isSuspended}. One socket read bounds it, since reading then stops. */
+    private final BoundedRequestDecoder decoder = new BoundedRequestDecoder(this::updateSocketBufferUsage);
+    private final EvictingBudget.Account connectionAccount;
+    private final EvictingBudget.Account socketBufferAccount;
+
+    /** Input that was decoded while {@link #isSuspended}. The decoder pauses while there is any. */
     private final Queue<Object> pendingInput = new ArrayDeque<>();
 
     /** Whether the connection waits for the authenticator, a handler or the transmission of a response. */
@@ -65,20 +70,43 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private boolean isDispatching;
     private boolean keepsAlive;
     private boolean hasLastRequest;
+    private boolean hasActiveRequest;
+    private boolean isHeadRequest;
     private HttpVersion protocolVersion = HttpVersion.HTTP_1_1;
     private @Nullable Upload<B> upload;
     private long chargedBytes;
+    private long unsentBytes;
     private long discardedBytes;
     private int idleEventCount;
 
     /** An accepted request whose body is still arriving. */
-    private record Upload<B>(Endpoint<B> endpoint, ApiRequest request, B backend) {}
+    private record Upload<B>(
+            Endpoint<B> endpoint,
+            ApiRequest request,
+            @Nullable String authorization) {}
 
     HttpConnection(HttpService<B> service, Channel channel) {
         this.application = service.application;
         this.service = service;
         this.channel = channel;
         this.replyReservation = service.largeReplyBudget.createReservation();
+        this.connectionAccount = service.connectionBudget.createAccount(this::abortConnection);
+        this.socketBufferAccount = service.socketBufferBudget.createAccount(this::abortConnection);
+    }
+
+    BoundedRequestDecoder getDecoder() {
+        return decoder;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        connectionAccount.setUsage(1);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        connectionAccount.close();
+        socketBufferAccount.close();
     }
 
     @Override
@@ -91,10 +119,6 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         pendingInput.add(message);
         dispatchInput();
     }
-
-    /** Does not pass the event on, because a later handler would turn reading back on. */
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {}
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
@@ -119,6 +143,7 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
             upload = null;
             chargeBytes(-chargedBytes);
         }
+        setRequestActive(false);
         context.fireChannelInactive();
     }
 
@@ -146,10 +171,14 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
             }
         }
         isDispatching = false;
-        channel.config().setAutoRead(pendingInput.isEmpty());
+        decoder.setPaused(!pendingInput.isEmpty());
     }
 
     private void handleInput(Object message) {
+        if (message instanceof HttpRequest head) {
+            isHeadRequest = head.method().equals(HttpMethod.HEAD);
+            setRequestActive(true);
+        }
         if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
             Throwable cause = part.decoderResult().cause();
             keepsAlive = false;
@@ -198,14 +227,11 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     }
 
     private void authenticateRequest(Endpoint<B> endpoint, HttpRequest head, QueryStringDecoder target) {
-        CompletableFuture<B> authentication = endpoint.isPublic()
-                ? CompletableFuture.completedFuture(application.getPublicBackend())
-                : application.authenticate(
-                        head.headers().get(HttpHeaderNames.AUTHORIZATION),
-                        channel.pipeline().get(SslHandler.class) != null);
+        String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+        CompletableFuture<B> authentication = resolveBackend(endpoint, authorization);
         isSuspended = true;
         authentication
-                .thenApply(backend -> new Upload<>(endpoint, new ApiRequest(endpoint, head, target), backend))
+                .thenApply(_ -> new Upload<>(endpoint, new ApiRequest(endpoint, head, target), authorization))
                 .whenCompleteAsync(
                         (accepted, failure) -> {
                             if (failure == null) {
@@ -215,6 +241,12 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
                             }
                         },
                         this::runOnEventLoop);
+    }
+
+    private CompletableFuture<B> resolveBackend(Endpoint<B> endpoint, @Nullable String authorization) {
+        return endpoint.isPublic()
+                ? CompletableFuture.completedFuture(application.getPublicBackend())
+                : application.authenticate(authorization, channel.pipeline().get(SslHandler.class) != null);
     }
 
     private void startUpload(Upload<B> accepted, HttpRequest head) {
@@ -243,20 +275,23 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         if (chargeBytes(byteCount) > limitBytes && !current.endpoint().isPublic()) {
             throw new ArcstoreException(
                     ErrorCode.OVERLOADED,
-                    "the server buffers more than " + limitBytes + " bytes of requests and responses; retry later");
+                    "the server buffers more than " + limitBytes + " bytes of request bodies; retry later");
         }
         request.appendBody(content.content());
+        connectionAccount.recordProgress();
         if (content instanceof LastHttpContent) {
-            sendReply(CompletableFuture.completedFuture(request)
-                    .thenComposeAsync(_ -> handleRequest(current), selectExecutor(request.getBodyLength())));
+            sendReply(handleRequest(current));
         }
     }
 
     private CompletableFuture<Reply> handleRequest(Upload<B> complete) {
         long startNanos = System.nanoTime();
         Endpoint<B> endpoint = complete.endpoint();
-        Supplier<CompletableFuture<Reply>> handler =
-                () -> endpoint.handler().handleRequest(complete.backend(), complete.request());
+        Supplier<CompletableFuture<Reply>> handler = () -> CompletableFuture.completedFuture(complete)
+                .thenComposeAsync(_ -> resolveBackend(endpoint, complete.authorization()), this::runOnEventLoop)
+                .thenComposeAsync(
+                        backend -> endpoint.handler().handleRequest(backend, complete.request()),
+                        selectExecutor(complete.request().getBodyLength()));
         return (endpoint.isWrite() || endpoint.isPublic() ? handler.get() : replyReservation.runRead(handler))
                 .whenComplete((_, _) -> {
                     if (!endpoint.isPublic()) {
@@ -279,7 +314,6 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private void sendReply(CompletableFuture<Reply> pendingReply) {
         upload = null;
         isSuspended = true;
-        service.activeRequestCount.incrementAndGet();
         pendingReply
                 .thenCompose(reply ->
                         CompletableFuture.supplyAsync(reply::renderResponse, selectExecutor(reply.estimatedBytes())))
@@ -297,18 +331,24 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         if (isLast || !protocolVersion.isKeepAliveDefault()) {
             response.headers().set("Connection", isLast ? "close" : "keep-alive");
         }
-        chargeBytes((replyReservation.isHeld() ? 0 : response.content().readableBytes()) - chargedBytes);
+        if (isHeadRequest) {
+            response.content().skipBytes(response.content().readableBytes());
+        }
+        chargeBytes(-chargedBytes);
         ChannelFuture transmission = replyReservation.isHeld()
                 ? SlicedResponseWriter.writeResponse(
-                        channel,
-                        response,
-                        service.stallTimeout.dividedBy(PROGRESS_CHECKS_PER_STALL_TIMEOUT),
-                        replyReservation::isDelayingOthers)
+                        channel, response, service.stallTimeout.dividedBy(PROGRESS_CHECKS_PER_STALL_TIMEOUT), () -> {
+                            if (replyReservation.isDelayingOthers()) {
+                                abortConnection();
+                            }
+                        })
                 : writeSmallResponse(response);
         transmission.addListener(write -> {
-            chargeBytes(-chargedBytes);
+            unsentBytes = 0;
+            updateSocketBufferUsage();
+            socketBufferAccount.recordProgress();
             replyReservation.release();
-            service.activeRequestCount.decrementAndGet();
+            setRequestActive(false);
             if (!write.isSuccess()) {
                 channel.close();
             } else if (isLast) {
@@ -324,8 +364,15 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
      * journal/gateway-cpu.md.
      */
     private ChannelFuture writeSmallResponse(FullHttpResponse response) {
+        int responseBytes = response.content().capacity();
         ChannelFuture transmission = channel.write(response);
-        channel.eventLoop().execute(channel::flush);
+        channel.eventLoop().execute(() -> {
+            channel.flush();
+            if (!transmission.isDone()) {
+                unsentBytes = responseBytes;
+                updateSocketBufferUsage();
+            }
+        });
         return transmission;
     }
 
@@ -334,7 +381,27 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         dispatchInput();
     }
 
-    /** Returns the bytes that all connections buffer afterwards. */
+    private void setRequestActive(boolean isActive) {
+        if (hasActiveRequest != isActive) {
+            hasActiveRequest = isActive;
+            service.activeRequestCount.addAndGet(isActive ? 1 : -1);
+        }
+    }
+
+    private void updateSocketBufferUsage() {
+        socketBufferAccount.setUsage(decoder.getHeldBytes() + unsentBytes);
+    }
+
+    /** Closes the socket below any TLS handler, which would keep the output for seconds. Any thread may call it. */
+    private void abortConnection() {
+        channel.eventLoop().execute(() -> {
+            if (channel.isOpen()) {
+                channel.pipeline().firstContext().close();
+            }
+        });
+    }
+
+    /** Returns the bytes of bodies that all connections buffer afterwards. */
     private long chargeBytes(long byteCount) {
         chargedBytes += byteCount;
         return service.bufferedBytes.addAndGet(byteCount);

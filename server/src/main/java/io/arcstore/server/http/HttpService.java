@@ -2,8 +2,7 @@ package io.arcstore.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.time.Duration;
 import java.util.List;
@@ -14,12 +13,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** What the HTTP connections of one process share. */
 public final class HttpService<B> {
-    private static final int MAX_HEAD_BYTES = 16 << 10;
-    private static final int MAX_CHUNK_BYTES = 64 << 10;
-
-    /** Above the number of requests that fit in one socket read of 64 KiB, after which a busy connection stops reading. */
-    private static final int MAX_PIPELINE_DEPTH = 8192;
-
     final HttpApplication<B> application;
     final Duration stallTimeout;
     final long maxBufferedBytes;
@@ -27,38 +20,49 @@ public final class HttpService<B> {
     final LargeReplyBudget largeReplyBudget;
     final AtomicInteger activeRequestCount = new AtomicInteger();
 
-    /** The size of all request bodies in progress and all small responses not yet sent. */
+    /** The number of open connections. */
+    final EvictingBudget connectionBudget;
+
+    /** The bytes of large heads, of input that is not handled yet, and of small responses for which a socket had no room. */
+    final EvictingBudget socketBufferBudget;
+
+    /** The size of all request bodies in progress. */
     final AtomicLong bufferedBytes = new AtomicLong();
 
     /**
      * Creates a service without connections.
      *
      * @param stallTimeout how long an incomplete request may send nothing before it is refused
-     * @param maxBufferedBytes bounds the buffered bodies, and separately the unsent large responses
+     * @param maxBufferedBytes bounds the buffered bodies, and separately the unsent large responses and the other buffers of sockets
+     * @param maxConnectionCount above it, the connection that has made no progress for the longest time is closed
      * @param workers parses and renders large bodies, which would delay the other connections of an event loop
      */
-    public HttpService(HttpApplication<B> application, Duration stallTimeout, long maxBufferedBytes, Executor workers) {
+    public HttpService(
+            HttpApplication<B> application,
+            Duration stallTimeout,
+            long maxBufferedBytes,
+            int maxConnectionCount,
+            Executor workers) {
         this.application = application;
         this.stallTimeout = stallTimeout;
         this.maxBufferedBytes = maxBufferedBytes;
         this.workers = workers;
+        this.connectionBudget = new EvictingBudget(maxConnectionCount);
+        this.socketBufferBudget = new EvictingBudget(maxBufferedBytes);
         this.largeReplyBudget = new LargeReplyBudget(maxBufferedBytes, stallTimeout);
     }
 
     /** Returns the handlers that serve HTTP on {@code channel}, in the order in which they follow any TLS handler. */
     public List<ChannelHandler> createHandlers(Channel channel) {
+        HttpConnection<B> connection = new HttpConnection<>(this, channel);
         return List.of(
                 new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS),
-                new HttpServerCodec(
-                        new HttpDecoderConfig()
-                                .setMaxInitialLineLength(MAX_HEAD_BYTES)
-                                .setMaxHeaderSize(MAX_HEAD_BYTES)
-                                .setMaxChunkSize(MAX_CHUNK_BYTES),
-                        MAX_PIPELINE_DEPTH),
-                new HttpConnection<>(this, channel));
+                connection.getDecoder(),
+                new HttpResponseEncoder(),
+                connection);
     }
 
-    /** Returns the number of complete requests whose response has not been sent. */
+    /** Returns the number of requests whose head has arrived, and whose response has not been sent. */
     public int getActiveRequestCount() {
         return activeRequestCount.get();
     }

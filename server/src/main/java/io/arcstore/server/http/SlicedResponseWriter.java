@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -11,7 +12,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Sends a large response in slices, one per iteration of the event loop. A channel copies and encrypts all that it is given at
@@ -32,14 +32,14 @@ final class SlicedResponseWriter {
         this.promise = channel.newPromise();
     }
 
-    /** Closes {@code channel} if it has taken no slice during one {@code progressTimeout}, and then {@code isDelayingOthers}. */
+    /** Calls {@code onStalled} after each {@code progressTimeout} in which the client has taken no data. */
     static ChannelFuture writeResponse(
-            Channel channel, FullHttpResponse response, Duration progressTimeout, BooleanSupplier isDelayingOthers) {
+            Channel channel, FullHttpResponse response, Duration progressTimeout, Runnable onStalled) {
         SlicedResponseWriter writer = new SlicedResponseWriter(channel, response.content());
         long periodNanos = progressTimeout.toNanos();
         Future<?> progressCheck = channel.eventLoop()
                 .scheduleWithFixedDelay(
-                        () -> writer.checkProgress(isDelayingOthers), 0, periodNanos, TimeUnit.NANOSECONDS);
+                        () -> writer.checkProgress(progressTimeout, onStalled), 0, periodNanos, TimeUnit.NANOSECONDS);
         writer.promise.addListener(_ -> {
             progressCheck.cancel(false);
             response.release();
@@ -49,9 +49,12 @@ final class SlicedResponseWriter {
         return writer.promise;
     }
 
-    private void checkProgress(BooleanSupplier isDelayingOthers) {
-        if (!hasProgressed && isDelayingOthers.getAsBoolean()) {
-            channel.close();
+    /** A full socket takes no slice until megabytes have left it, so only the kernel sees the progress of a slow client. */
+    private void checkProgress(Duration progressTimeout, Runnable onStalled) {
+        if (!hasProgressed
+                && channel.isOpen()
+                && ((EpollSocketChannel) channel).tcpInfo().lastDataSent() >= progressTimeout.toMillis()) {
+            onStalled.run();
         }
         hasProgressed = false;
     }

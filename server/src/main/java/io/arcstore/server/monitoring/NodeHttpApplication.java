@@ -52,8 +52,10 @@ public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> 
         this.dataDirectory = dataDirectory;
     }
 
+    /** The service needs no limit on connections, because the node has one for its whole port. */
     public HttpService<NodeEndpoint> createService() {
-        return new HttpService<>(this, STALL_TIMEOUT, MAX_BUFFERED_BYTES, Thread::startVirtualThread);
+        return new HttpService<>(
+                this, STALL_TIMEOUT, MAX_BUFFERED_BYTES, Integer.MAX_VALUE, Thread::startVirtualThread);
     }
 
     @Override

@@ -49,7 +49,7 @@ class BearerAuthenticatorTest {
                 });
     }
 
-    private static Topology createTopology(long epoch, List<History.Recovery> recoveries) {
+    static Topology createTopology(long epoch, List<History.Recovery> recoveries) {
         ClusterState cluster = new ClusterState(
                 epoch,
                 ClusterSettings.DEFAULT,

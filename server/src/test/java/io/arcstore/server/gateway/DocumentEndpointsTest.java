@@ -7,6 +7,7 @@ import io.arcstore.model.Limits;
 import io.arcstore.routing.Operation;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.util.Collections;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +126,25 @@ class DocumentEndpointsTest {
         assertThat(fixture.sendRequest("GET", PATH, "", header, value).statusCode())
                 .isEqualTo(status);
         assertThat(fixture.sendRequest("GET", PATH, "").body()).isEqualTo(GatewayFixture.DOCUMENT);
+    }
+
+    @Test
+    void readOfAnAbsentDocumentFailsItsVersionCondition() throws Exception {
+        fixture.hasDocument = false;
+        assertThat(fixture.sendRequest("GET", PATH, "", "If-Match", "\"41\"").statusCode())
+                .isEqualTo(412);
+        assertThat(fixture.sendRequest("GET", PATH, "").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void largestBatchIsAcceptedWithEveryCharacterOfItsCoordinatesEscaped() throws Exception {
+        String operation = "{\"op\": \"put\", \"coordinate\": \"%s\", \"document\": %s}"
+                .formatted(
+                        "\\u0061".repeat(Limits.MAX_COORDINATE_BYTES),
+                        "1".repeat(Limits.MAX_BATCH_BYTES / Limits.MAX_BATCH_OPERATIONS));
+        String body = "{\"operations\": " + Collections.nCopies(Limits.MAX_BATCH_OPERATIONS, operation) + "}";
+
+        assertThat(fixture.sendRequest("POST", "/v1/batch", body).statusCode()).isEqualTo(200);
     }
 
     @Test

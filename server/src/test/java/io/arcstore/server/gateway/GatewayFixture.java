@@ -6,6 +6,7 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.Location;
 import io.arcstore.client.NodeReport;
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.Member;
@@ -13,6 +14,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.TokenText;
 import io.arcstore.model.Topology;
 import io.arcstore.model.planner.InitialPlacement;
 import io.arcstore.routing.Document;
@@ -34,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,6 +52,12 @@ final class GatewayFixture implements AutoCloseable {
     volatile CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
 
     volatile String documentText = DOCUMENT;
+    volatile boolean hasDocument = true;
+
+    /** The permissions of every token, or null after their revocation. */
+    volatile AccessToken permissions = AccessToken.ROOT;
+
+    volatile long epoch = 1;
 
     final Gateway gateway;
     private final HttpClient http =
@@ -59,6 +68,10 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     GatewayFixture(Duration stallTimeout, long maxBufferedBytes) throws IOException {
+        this(stallTimeout, maxBufferedBytes, 1000);
+    }
+
+    GatewayFixture(Duration stallTimeout, long maxBufferedBytes, int maxConnectionCount) throws IOException {
         InvocationHandler handler = (proxy, method, arguments) -> {
             if (method.isDefault()) {
                 return InvocationHandler.invokeDefault(proxy, method, arguments);
@@ -70,7 +83,7 @@ final class GatewayFixture implements AutoCloseable {
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ArcstoreClient.class}, handler);
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         gateway = new Gateway(
-                new GatewayOptions(address, 1, stallTimeout, maxBufferedBytes, null),
+                new GatewayOptions(address, 1, stallTimeout, maxBufferedBytes, maxConnectionCount, null),
                 Gateway.createEventLoops(1),
                 client,
                 TOKEN);
@@ -130,11 +143,15 @@ final class GatewayFixture implements AutoCloseable {
         Document document = new Document(new StoredDocument(position, 41, documentText.getBytes(UTF_8)));
         return switch (methodName) {
             case "readAsync" ->
-                new Page(1, List.of("n1", "n2"), List.of(new SubringResult("profile", List.of(document), null)));
+                new Page(
+                        1,
+                        List.of("n1", "n2"),
+                        List.of(new SubringResult("profile", hasDocument ? List.of(document) : List.of(), null)));
             case "batchAsync" -> 42L;
             case "locateAsync" ->
                 new Location(1, List.of(new Location.ArcLocation(7, "n1", List.of("n1", "n2", "n3"))));
-            case "fetchTopologyAsync" -> topology;
+            case "fetchTopologyAsync" -> BearerAuthenticatorTest.createTopology(epoch, List.of());
+            case "resolveTokenAsync" -> Optional.ofNullable(permissions).orElseThrow(TokenText::createRefusal);
             case "getStatusAsync" ->
                 new ClusterStatus(
                         topology,

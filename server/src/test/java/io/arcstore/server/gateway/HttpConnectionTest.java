@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.AccessToken;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Role;
+import io.arcstore.model.TokenText;
 import io.arcstore.server.http.Endpoint;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import java.io.IOException;
@@ -186,6 +190,51 @@ class HttpConnectionTest {
     }
 
     @Test
+    void tokenThatIsRevokedDuringAnUploadIsRefused() throws Exception {
+        String token = TokenText.formatToken(1, "a".repeat(64));
+        try (Socket socket = startUpload(token)) {
+            fixture.permissions = null;
+            fixture.epoch = 2;
+            // A token of a later epoch makes the gateway fetch the topology at once.
+            fixture.sendRequest(
+                    "GET", "/v1/status", "", "Authorization", "Bearer " + TokenText.formatToken(2, "b".repeat(64)));
+
+            assertThat(finishUpload(socket)).startsWith("HTTP/1.1 401");
+        }
+    }
+
+    @Test
+    void metricsCheckTheOwnTokenOfTheGateway() throws Exception {
+        assertThat(fixture.sendRequest("GET", "/metrics", "").statusCode()).isEqualTo(200);
+        fixture.permissions = new AccessToken(
+                "own", TokenText.computeDigest("own"), Role.READ, List.of(Coordinate.parse("users")), false);
+        assertThat(fixture.sendRequest("GET", "/metrics", "").statusCode()).isEqualTo(403);
+        fixture.permissions = null;
+        assertThat(fixture.sendRequest("GET", "/metrics", "").statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void shutdownWaitsForAnUpload() throws Exception {
+        try (Socket socket = startUpload(GatewayFixture.TOKEN)) {
+            Thread shutdown = Thread.ofPlatform().start(fixture.gateway::close);
+            while (shutdown.isAlive() && shutdown.getState() != Thread.State.TIMED_WAITING) {
+                Thread.sleep(1);
+            }
+
+            assertThat(finishUpload(socket)).startsWith("HTTP/1.1 200").contains("Connection: close");
+            shutdown.join();
+        }
+    }
+
+    @Test
+    void requestWithTwoLengthsEndsItsConnection() throws Exception {
+        assertThat(fixture.exchangeText(formatHead(PUT, "Content-Length: 1", "Transfer-Encoding: chunked")
+                        + "1\r\n1\r\n0\r\n\r\n" + formatHead("DELETE /v1/documents/a/b")))
+                .startsWith("HTTP/1.1 400");
+        assertThat(fixture.calls).isEmpty();
+    }
+
+    @Test
     void portInUseIsNamedInTheError() {
         InetSocketAddress address = new InetSocketAddress(
                 InetAddress.getLoopbackAddress(),
@@ -193,6 +242,23 @@ class HttpConnectionTest {
         assertThatThrownBy(() ->
                         new Gateway(GatewayOptions.of(address, 1, null), Gateway.createEventLoops(1), null, "token"))
                 .hasMessageContainingAll("cannot listen on", ":" + address.getPort());
+    }
+
+    /** Returns once the gateway has accepted the head of a put. */
+    private Socket startUpload(String token) throws IOException {
+        Socket socket = fixture.openSocket(
+                formatHead(PUT, "Expect: 100-continue", "Content-Length: 1").replace(GatewayFixture.TOKEN, token));
+        String expected = "HTTP/1.1 100 Continue\r\n\r\n";
+        assertThat(socket.getInputStream().readNBytes(expected.length()))
+                .asString(UTF_8)
+                .isEqualTo(expected);
+        return socket;
+    }
+
+    private static String finishUpload(Socket socket) throws IOException {
+        socket.getOutputStream().write('1');
+        socket.shutdownOutput();
+        return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
 
     private void awaitFirstCall() throws InterruptedException {

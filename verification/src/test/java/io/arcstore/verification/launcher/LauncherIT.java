@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +54,16 @@ class LauncherIT {
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.standardError()).contains("café");
+    }
+
+    @Test
+    void serversExitWhenTheyAreOutOfMemory() throws Exception {
+        for (String server : List.of("node", "gateway")) {
+            Result result = runShell(
+                    "ARCSTORE_JAVA_OPTIONS=-XX:+PrintCommandLineFlags \"$ROOT/arcstore\" " + server + " run --help");
+
+            assertThat(result.standardError()).contains("-XX:+ExitOnOutOfMemoryError");
+        }
     }
 
     @Test

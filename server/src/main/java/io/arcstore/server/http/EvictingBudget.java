@@ -1,0 +1,90 @@
+package io.arcstore.server.http;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * Bounds a resource that any client can hold without a token, for as long as it likes. A refusal at the limit would let such
+ * clients shut out all others, so the accounts that have held their share longest without progress are evicted. It is thread-safe.
+ */
+final class EvictingBudget {
+    private final long limit;
+
+    /** The accounts with a usage, in the order of eviction. */
+    private final SequencedSet<Account> holders = new LinkedHashSet<>();
+
+    private long totalUsage;
+
+    EvictingBudget(long limit) {
+        this.limit = limit;
+    }
+
+    /** {@code onEvicted} must free the share of the account. It runs at most once, on any thread. */
+    Account createAccount(Runnable onEvicted) {
+        return new Account(onEvicted);
+    }
+
+    /** Returns the accounts that were evicted to make room. */
+    private synchronized List<Account> updateAccount(Account account, long newUsage) {
+        if (account.isClosed) {
+            return List.of();
+        }
+        totalUsage += newUsage - account.usage;
+        account.usage = newUsage;
+        if (newUsage == 0) {
+            holders.remove(account);
+            return List.of();
+        }
+        holders.add(account);
+        List<Account> evicted = new ArrayList<>();
+        long excess = totalUsage - limit;
+        for (Iterator<Account> candidates = holders.iterator(); excess > 0 && candidates.hasNext(); ) {
+            Account candidate = candidates.next();
+            if (!candidate.equals(account)) {
+                evicted.add(candidate);
+                excess -= candidate.usage;
+            }
+        }
+        evicted.forEach(Account::close);
+        return evicted;
+    }
+
+    /** The share of one connection. */
+    final class Account {
+        private final Runnable onEvicted;
+        private volatile long usage;
+        private boolean isClosed;
+
+        private Account(Runnable onEvicted) {
+            this.onEvicted = onEvicted;
+        }
+
+        /** Evicts other accounts until the total is within the limit, or only this one is left. */
+        void setUsage(long newUsage) {
+            if (newUsage != usage) {
+                updateAccount(this, newUsage).forEach(evicted -> evicted.onEvicted.run());
+            }
+        }
+
+        /** Makes this account the last to be evicted. */
+        void recordProgress() {
+            if (usage > 0) {
+                synchronized (EvictingBudget.this) {
+                    if (holders.remove(this)) {
+                        holders.add(this);
+                    }
+                }
+            }
+        }
+
+        void close() {
+            synchronized (EvictingBudget.this) {
+                setUsage(0);
+                isClosed = true;
+            }
+        }
+    }
+}
