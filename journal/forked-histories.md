@@ -56,4 +56,4 @@ Two nodes restored with their `/dev/shm` reuse their incarnation ids, and form a
 - A follower could report a leader that contradicts its committed entries. But both histories often elect the same term, and then the logs match by term and index. It also does not say which side is old. Not built.
 - Chosen: processes that keep their incarnation ids continue one sequence of appends, which heartbeats carry. A peer that has seen a later number, or a later lineage, has proof. It drops the frames of that process, which quarantines its stores.
 - We first let any new lineage end all earlier ones. In seed 77 a delayed heartbeat of a dead process then got the running one accused. A lineage now ends only the one that wrote its disk, which no order of arrival changes.
-- The peer does not store what it has seen. A majority of restored machines is beyond the fault model, and the manual states that limit.
+- The peer at first did not store what it had seen. [It now does](rolled-back-watermark.md).

@@ -1,0 +1,14 @@
+# A revoked token worked again after a kill
+
+**Found by** an independent tester.
+
+**Symptom.** Six nodes confirmed a revocation and were killed 45 s later. The three without a replica of the controller restarted, and served the token.
+
+**Cause.** The topology is in RocksDB, which has no log of its own. An idle node takes no checkpoint.
+
+**Fix.** A change of the tokens flushes the store, and `token revoke` counts a node only once its status shows that flush as complete. That costs one flush per node and change.
+
+**Twins.** We checked what else a node confirms from its topology. The controller's owners, recoveries and the required version were flushed already. Fences, moves and splits are
+entries in the logs of their arcs.
+
+**Test.** `RevocationTest`.

@@ -1,0 +1,25 @@
+# An old disk with a matching watermark
+
+**Found by** a review of the documented limits, and reproduced in the simulator and with real processes.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| Restored machines went undetected once their witnesses had restarted. | `RollbackDetector` kept its observations in memory. | Each append carries the changed ones, and the first of a checkpoint all. The first observation of a restarted peer causes an append. | `RolledBackDisksTest.witnessRemembersTheLaterStateAfterAPowerLoss` |
+| A copy of a disk was trusted after a run with another `/dev/shm`. | That run left the first watermark in place. | The watermark holds the change time of `identity`, which each start sets and no copy of files preserves. | `RolledBackMachinesIT.copyOfADiskDoesNotVoteAfterARunWithAnotherSharedMemory` |
+
+**Cost.** About 30 bytes of log per heartbeat of a peer that writes. A `chown` or a copy of the data directory makes the next start count as a reboot.
+
+**Rejected.** An append for every observation never ends, because it advances the sequence that the peers observe. The document store would lose the observations since the last checkpoint.
+
+## What no fix can detect
+
+Each row names two executions in which every running process has the same files, memory and messages. So it must act alike in both, and in the second it must serve.
+
+| Execution with old data | Indistinguishable from |
+|---|---|
+| All owners reboot on copies from time T, and no member, client or seed of the later history is reachable. | A power cut at T |
+| A majority gets disk, file times and `/dev/shm` back from T, and no peer that saw a later state is reachable. | A kill of that majority at T, while the minority is down |
+| A node moves to another host and back to the directory that it left, and meets only a voter that was down meanwhile. | Both were down throughout. |
+
+A clock does not help, since an outage can have any length. Only state outside the cluster would, or an operator's confirmation of every such restart, which gives up
+recovery after a power cut and service with a minority down. `RolledBackDisksTest` keeps the first two as expected failures.
