@@ -14,6 +14,8 @@ one that follows about 30,000 deleted documents in the same batch of the store.
 
 **Why no test found it.** The simulator runs an in-memory store, and the model test of the real one used four roots. `StoreLimitsModelTest` now derives its
 workloads from the limits of the store. It has no step that is aimed at this bug, and failed on its first run with the old tracker, in two workloads.
+We then dropped its four slowest workloads, and it missed the bug with four seeds of four: only a few random batches exceeded the limit on the point deletes of a batch.
+Each workload now has one batch that deletes all roots, and the old tracker fails with three seeds of three.
 `RocksDocumentStoreTest.scanFindsAPutIntoAnEmptyIntervalThatARangeDeletionHasEvicted` is the minimal case.
 
 ## Replicas could diverge

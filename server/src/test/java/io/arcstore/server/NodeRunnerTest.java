@@ -95,7 +95,7 @@ class NodeRunnerTest {
         byte[] watermark = Files.readAllBytes(watermarkFile);
         List<Path> logFiles = DurableFiles.listFiles(directory.resolve("stores/log"), "*");
 
-        assertThatThrownBy(TestNode.createRunner(refusedMember, directory, List.of())::runNode)
+        assertThatThrownBy(TestNode.createRunner(refusedMember, directory, List.of(), TestNode.TOKEN)::runNode)
                 .hasMessageContaining(expectedMessage);
 
         assertThat(watermarkFile).hasBinaryContent(watermark);

@@ -37,7 +37,7 @@ public final class TestNode {
 
     public TestNode(Member member, Path dataDirectory, List<String> seeds, String rootToken) {
         address = member.address();
-        runner = createRunner(member, dataDirectory, seeds);
+        runner = createRunner(member, dataDirectory, seeds, rootToken);
         termination = new FutureTask<>(() -> {
             runner.runNode();
             return true;
@@ -49,13 +49,13 @@ public final class TestNode {
         waitUntil(() -> sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus);
     }
 
-    static NodeRunner createRunner(Member member, Path dataDirectory, List<String> seeds) {
+    static NodeRunner createRunner(Member member, Path dataDirectory, List<String> seeds, String rootToken) {
         return new NodeRunner(new NodeConfiguration(
                 member,
                 Addresses.resolveAddress(member.address()),
                 dataDirectory,
                 seeds,
-                new NodeCredentials(List.of(TOKEN), null),
+                new NodeCredentials(List.of(rootToken), null),
                 256 << 20));
     }
 

@@ -13,12 +13,15 @@ import io.arcstore.protocol.ScanResult;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RootCacheTest {
     private static final Keyspace KEYSPACE = new Keyspace(1, 0, 1);
@@ -65,6 +68,32 @@ class RootCacheTest {
         assertThat(hitCount).isGreaterThan(1000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"64,1", "1024,1", "2,16384", "2,262144"})
+    void hitsEqualTheStoreBeyondTheLimitsOfACachedRoot(int changeCountLimit, int documentByteLimit) {
+        Random random = new Random(1);
+        int hitCount = 0;
+        for (int round = 0; round < 500; round++) {
+            Scan scan = chooseScan(random, choosePosition(random));
+            List<Runnable> steps = new ArrayList<>(List.of(startFill(scan)));
+            for (int count = random.nextInt(3 * changeCountLimit); count > 0; count--) {
+                int byteCount = random.nextInt(4) == 0 ? random.nextInt(2 * documentByteLimit) : 1;
+                steps.add(() -> putDocument(choosePosition(random), byteCount));
+            }
+            Collections.shuffle(steps, random);
+            steps.forEach(Runnable::run);
+
+            List<ScanResult> cached = cache.scan(KEYSPACE, ROOT_HASH, List.of(scan));
+            if (cached != null) {
+                hitCount += cached.getFirst().documents().isEmpty() ? 0 : 1;
+                assertThat(CODEC.encode(cached.getFirst()))
+                        .as("round %d", round)
+                        .isEqualTo(CODEC.encode(computeExpected(scan)));
+            }
+        }
+        assertThat(hitCount).isGreaterThan(20);
+    }
+
     @Test
     void lastOrdersStayCachedWhileOrdersArrive() {
         Scan scan = new Scan(Interval.ofDescendants(ORDERS), true, 10, 4);
@@ -108,7 +137,11 @@ class RootCacheTest {
     }
 
     private void putDocument(Position position) {
-        StoredDocument document = new StoredDocument(position, ++lastVersion, new byte[(int) (lastVersion % 7)]);
+        putDocument(position, (int) ((lastVersion + 1) % 7));
+    }
+
+    private void putDocument(Position position, int byteCount) {
+        StoredDocument document = new StoredDocument(position, ++lastVersion, new byte[byteCount]);
         stored.put(position, document);
         cache.apply(KEYSPACE, ROOT_HASH, new StoreOperation.PutDocument(1, 0, document));
     }

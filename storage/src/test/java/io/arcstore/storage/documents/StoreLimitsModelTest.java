@@ -97,35 +97,47 @@ class StoreLimitsModelTest {
                         .mapToObj(child -> ModelledStore.encodeChild(root, child))
                         .toList())
                 .toList();
-        List<Function<List<Position>, List<StoreOperation>>> removals = new ArrayList<>(List.of(
-                children -> List.of(new DeleteInterval(0, 0, toInterval(children))),
-                children -> List.of(new DeleteInterval(0, 0, toInterval(drawSublist(children)))),
-                children -> (random.nextBoolean() ? children : drawSublist(children))
-                        .stream()
-                                .<StoreOperation>map(child -> new DeleteDocument(0, 0, child))
-                                .toList(),
-                children -> List.of(new MarkDamaged(0, toInterval(drawSublist(children))))));
+        Function<List<Position>, List<StoreOperation>> rootDeletion =
+                children -> List.of(new DeleteInterval(0, 0, toInterval(children)));
+        List<Runnable> removals = new ArrayList<>(List.of(
+                // Only this batch is sure to exceed the limit on the point deletes of a batch.
+                () -> changeRoots(roots, rootDeletion),
+                () -> changeEachRoot(roots, rootDeletion),
+                () -> changeEachRoot(roots, rootDeletion.compose(this::drawSublist)),
+                () -> changeEachRoot(roots, this::drawPointDeletions),
+                () -> changeEachRoot(
+                        roots, children -> List.of(new MarkDamaged(0, toInterval(drawSublist(children)))))));
         Collections.shuffle(removals, random);
 
         for (var removal : removals) {
             changeEachRoot(roots, this::createPuts);
-            changeEachRoot(roots, removal);
+            removal.run();
             changeEachRoot(roots, children -> createPuts(drawSublist(drawSublist(children))));
             runMaintenance(roots.get(random.nextInt(roots.size())));
             roots.forEach(this::verifyRoot);
         }
     }
 
-    /** Verifies each root after the batch that changes it. */
+    /** Divides the roots into batches of random sizes. */
     private void changeEachRoot(List<List<Position>> roots, Function<List<Position>, List<StoreOperation>> change) {
         int maxRootsPerBatch = random.nextBoolean() ? 1 : 2 * roots.size();
         for (int start = 0; start < roots.size(); ) {
             int end = Math.min(roots.size(), start + 1 + random.nextInt(maxRootsPerBatch));
-            List<List<Position>> changed = roots.subList(start, end);
-            writeBatch(changed.stream().map(change).flatMap(List::stream).toList());
-            changed.forEach(this::verifyRoot);
+            changeRoots(roots.subList(start, end), change);
             start = end;
         }
+    }
+
+    private void changeRoots(List<List<Position>> roots, Function<List<Position>, List<StoreOperation>> change) {
+        writeBatch(roots.stream().map(change).flatMap(List::stream).toList());
+        roots.forEach(this::verifyRoot);
+    }
+
+    private List<StoreOperation> drawPointDeletions(List<Position> children) {
+        return (random.nextBoolean() ? children : drawSublist(children))
+                .stream()
+                        .<StoreOperation>map(child -> new DeleteDocument(0, 0, child))
+                        .toList();
     }
 
     private void runMaintenance(List<Position> children) {
