@@ -4,7 +4,6 @@ import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -35,15 +34,26 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
                 }
             }
         }
+        Map<Long, Set<String>> laggingNodeIds = ReplicaStatus.findLaggingNodeIds(statuses);
+        Set<String> answeringNodeIds =
+                statuses.stream().map(Response.NodeStatus::nodeId).collect(Collectors.toSet());
         for (Placement placement : topology.getPlacements()) {
+            Map<String, Long> counts =
+                    documentCounts.getOrDefault(placement.arc().id(), Map.of());
             if (placement.isChanging()) {
-                addOperation(
-                        placement, documentCounts.getOrDefault(placement.arc().id(), new TreeMap<>()), records);
+                addOperation(placement, counts, records);
+            }
+            for (String owner : placement.arc().owners()) {
+                boolean isBehind = !counts.containsKey(owner)
+                        || laggingNodeIds
+                                .getOrDefault(placement.arc().id(), Set.of())
+                                .contains(owner);
+                if (isBehind && answeringNodeIds.contains(owner)) {
+                    records.merge(owner, countMissingRecords(owner, counts), Long::sum);
+                }
             }
         }
-        Map<Long, Set<String>> laggingNodeIds = ReplicaStatus.findLaggingNodeIds(statuses);
         for (Response.NodeStatus status : statuses) {
-            records.merge(status.nodeId(), countMissingDocuments(status, documentCounts, laggingNodeIds), Long::sum);
             records.merge(status.nodeId(), status.backlogRecords(), Math::max);
             records.remove(status.nodeId(), 0L);
         }
@@ -68,12 +78,10 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
 
     /** Charges what is left of a copy to its receiver, and a placement operation that copies nothing to the preferred leader. */
     private static void addOperation(Placement placement, Map<String, Long> documentCounts, Map<String, Long> records) {
-        long arcDocumentCount = documentCounts.values().stream().reduce(0L, Math::max);
         boolean isCopying = false;
         for (String target : placement.getTargetOwners()) {
             if (!placement.arc().owners().contains(target)) {
-                records.merge(
-                        target, Math.max(1, arcDocumentCount - documentCounts.getOrDefault(target, 0L)), Long::sum);
+                records.merge(target, countMissingRecords(target, documentCounts), Long::sum);
                 isCopying = true;
             }
         }
@@ -82,22 +90,8 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
         }
     }
 
-    /** Counts what a node has still to copy of the arcs that it already owns, as after an outage. */
-    private static long countMissingDocuments(
-            Response.NodeStatus status,
-            Map<Long, Map<String, Long>> documentCounts,
-            Map<Long, Set<String>> laggingNodeIds) {
-        long missingCount = 0;
-        for (ReplicaStatus replica : status.replicas()) {
-            if (laggingNodeIds.getOrDefault(replica.arc().id(), Set.of()).contains(status.nodeId())
-                    && replica.arc().owners().contains(status.nodeId())) {
-                Collection<Long> counts = documentCounts
-                        .getOrDefault(replica.arc().id(), new TreeMap<>())
-                        .values();
-                missingCount +=
-                        Math.max(1, Collections.max(counts) - replica.usage().documentCount());
-            }
-        }
-        return missingCount;
+    private static long countMissingRecords(String nodeId, Map<String, Long> documentCounts) {
+        long arcDocumentCount = documentCounts.values().stream().reduce(0L, Math::max);
+        return Math.max(1, arcDocumentCount - documentCounts.getOrDefault(nodeId, 0L));
     }
 }

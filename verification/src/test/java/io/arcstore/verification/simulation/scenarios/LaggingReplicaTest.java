@@ -10,12 +10,13 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.StopSafety;
 import io.arcstore.raft.RaftMessage;
+import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** n3 restarts with its old state, after it has missed writes. */
+/** n3 restarts after it has missed writes. */
 class LaggingReplicaTest extends Scenario {
     private static final int MISSED_COUNT = 3;
 
@@ -23,7 +24,8 @@ class LaggingReplicaTest extends Scenario {
     enum Missing {
         SNAPSHOT,
         ENTRIES,
-        FIRST_APPEND
+        FIRST_APPEND,
+        REPLICA
     }
 
     @ParameterizedTest
@@ -35,12 +37,16 @@ class LaggingReplicaTest extends Scenario {
         }
         if (missing == Missing.SNAPSHOT) {
             exceedRetainedLog();
+        } else if (missing == Missing.REPLICA) {
+            cluster.getNode("n3").restoreDisk(DiskImage.EMPTY);
         }
         operator.awaitDrain(OWNERS);
         MessageHold hold = holdMessages(envelope -> envelope.receiverId().equals("n3")
                 && switch (missing) {
                     case SNAPSHOT -> envelope.carries(PeerMessage.SnapshotChunk.class);
                     case ENTRIES -> hasEntry(envelope, _ -> true);
+                    case REPLICA ->
+                        envelope.message() instanceof PeerMessage.Consensus consensus && consensus.arcId() == ARC_ID;
                     case FIRST_APPEND -> envelope.carries(RaftMessage.Append.class);
                 });
         cluster.getNode("n3").start();
