@@ -158,7 +158,7 @@ final class LogLossIncident implements LossIncident {
 
     /** Patches only append members, so the text of the put remains up to its closing brace. */
     private void checkWasWritten(ObservedDocument document) {
-        if (streamPossibleMutations()
+        if (streamPossibleMutations(0)
                 .noneMatch(mutation -> mutation.kind() == Mutation.Kind.PUT
                         && mutation.coordinate().equals(document.coordinate())
                         && document.value().replaceFirst(",.*", "}").equals(mutation.value()))) {
@@ -178,7 +178,7 @@ final class LogLossIncident implements LossIncident {
                 .filter(Operation.Write.class::isInstance)
                 .toList())) {
             Long version = recoveredVersions.get(put.coordinate());
-            boolean isLost = version == null ? !mayBeDeleted(put.coordinate()) : version < put.version();
+            boolean isLost = version == null ? !mayBeDeleted(put.coordinate(), put.version()) : version < put.version();
             if (isLost && readableLogs.indexOf(put.value()) >= 0) {
                 cluster.getEnvironment().coverage().increment("saved_log_writes_checked");
                 if (!savedValues.contains(put.value())) {
@@ -189,18 +189,19 @@ final class LogLossIncident implements LossIncident {
         }
     }
 
-    private boolean mayBeDeleted(String coordinate) {
-        return streamPossibleMutations()
+    private boolean mayBeDeleted(String coordinate, long version) {
+        return streamPossibleMutations(version)
                 .anyMatch(mutation -> mutation.kind() == Mutation.Kind.DELETE
                         ? mutation.coordinate().equals(coordinate)
                         : mutation.kind() == Mutation.Kind.DELETE_RECURSIVE
                                 && (coordinate + "/").startsWith(mutation.coordinate() + "/"));
     }
 
-    private Stream<Mutation> streamPossibleMutations() {
+    /** Streams the writes that may have taken effect with {@code minVersion} or a higher version. */
+    private Stream<Mutation> streamPossibleMutations(long minVersion) {
         return earlierOperations.stream()
                 .flatMap(operation -> operation instanceof Operation.Write write
-                                && (write.outcome() == Operation.Outcome.APPLIED
+                                && ((write.outcome() == Operation.Outcome.APPLIED && write.version() >= minVersion)
                                         || write.outcome() == Operation.Outcome.UNKNOWN)
                         ? write.mutations().stream()
                         : Stream.empty());

@@ -36,7 +36,7 @@ public final class LossSimulation {
         this.data = new DataWorkload(cluster);
         this.admin = new AdminWorkload(cluster, data);
         this.incident = damagesTables
-                ? new TableLossIncident(cluster, checker, data, random.fork())
+                ? new TableLossIncident(cluster, data, random.fork())
                 : new LogLossIncident(cluster, checker, random.fork());
         cluster.getNetwork().addObserver(envelope -> appendCount += envelope.carries(RaftMessage.Append.class) ? 1 : 0);
     }

@@ -13,7 +13,6 @@ import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.Operation;
-import io.arcstore.verification.simulation.checks.ClusterChecker;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import io.arcstore.verification.simulation.environment.RandomSource;
@@ -29,16 +28,14 @@ final class TableLossIncident implements LossIncident {
     private static final Request SALVAGE = new ScrubRequest.RepairDamage(/* acceptsLoss= */ true);
 
     private final SimulatedCluster cluster;
-    private final ClusterChecker checker;
     private final DataWorkload data;
     private final RandomSource random;
     private final boolean allowsLoad;
     private final IntervalSet damagedIntervals = new IntervalSet();
     private final IntervalSet reportedIntervals = new IntervalSet();
 
-    TableLossIncident(SimulatedCluster cluster, ClusterChecker checker, DataWorkload data, RandomSource random) {
+    TableLossIncident(SimulatedCluster cluster, DataWorkload data, RandomSource random) {
         this.cluster = cluster;
-        this.checker = checker;
         this.data = data;
         this.random = random;
         this.allowsLoad = random.nextBoolean();

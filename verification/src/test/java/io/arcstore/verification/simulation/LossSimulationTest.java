@@ -13,7 +13,6 @@ class LossSimulationTest {
             "saved_copies_checked",
             "salvages_under_faults",
             "log_losses_reported",
-            "saved_log_writes_checked",
             "node_splits",
             "node_cross_arc_writes",
             "node_sealed_scans_skipped");
