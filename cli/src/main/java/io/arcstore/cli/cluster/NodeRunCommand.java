@@ -134,8 +134,8 @@ public final class NodeRunCommand implements Callable<Integer> {
     }
 
     private NodeConfiguration createConfiguration() throws IOException {
-        NodeCredentials credentials = NodeCredentialFiles.loadAndFollow(tlsDirectory, tokenOptions);
         String host = Addresses.parseAddress(address).getHostString();
+        NodeCredentials credentials = NodeCredentialFiles.loadAndFollow(tlsDirectory, host, tokenOptions);
         Member member = new Member(nodeId, address, zone, Objects.requireNonNullElse(machine, host), weight, false);
         return new NodeConfiguration(
                 member,

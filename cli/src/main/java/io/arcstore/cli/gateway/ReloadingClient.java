@@ -27,7 +27,7 @@ final class ReloadingClient implements AutoCloseable {
 
     private final ClusterOptions cluster;
     private final EventLoopGroup eventLoops;
-    private ArcstoreClient client;
+    private volatile ArcstoreClient client;
     private String token;
 
     ReloadingClient(ClusterOptions cluster, EventLoopGroup eventLoops) throws IOException {
@@ -43,6 +43,7 @@ final class ReloadingClient implements AutoCloseable {
         if (cluster.isRereadable()) {
             CredentialReloader.startPolling(() -> reloadToken(gateway));
         }
+        ConnectivityLogger.startPolling(() -> client);
         return gateway;
     }
 

@@ -23,9 +23,9 @@ public final class NodeCredentialFiles {
     private NodeCredentialFiles() {}
 
     /** The root tokens come from the first that exists of {@code --token-file}, {@code root.token} and the environment. */
-    public static NodeCredentials loadAndFollow(@Nullable Path tlsDirectory, TokenOptions tokenOptions)
+    public static NodeCredentials loadAndFollow(@Nullable Path tlsDirectory, String host, TokenOptions tokenOptions)
             throws IOException {
-        ServerTls tls = tlsDirectory == null ? null : ServerTls.loadForNode(tlsDirectory);
+        ServerTls tls = tlsDirectory == null ? null : ServerTls.loadForNode(tlsDirectory, host);
         Path tokenFile = tokenOptions
                 .findTokenFile()
                 .or(() -> Optional.ofNullable(tlsDirectory)

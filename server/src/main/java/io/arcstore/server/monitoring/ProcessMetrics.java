@@ -44,8 +44,8 @@ public final class ProcessMetrics {
         if (tls != null) {
             registry.register(() -> createGauge(
                     "certificate_expiry_timestamp_seconds",
-                    "When the TLS certificate ends.",
-                    tls.getIdentity().certificate().getNotAfter().toInstant().getEpochSecond()));
+                    "When the TLS certificate or its authority ends, whichever is first.",
+                    tls.getIdentity().expiry().getEpochSecond()));
         }
     }
 

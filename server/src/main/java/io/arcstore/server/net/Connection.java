@@ -25,7 +25,7 @@ final class Connection extends ByteToMessageDecoder {
     static final int LARGE_FRAME_BYTES = 64 << 10;
     static final int FRAME_PREFIX_BYTES = 16;
     static final int HANDSHAKE_TIMEOUT_TICKS = 5;
-    /** How long a large frame may take to arrive, and how long one output buffer may take to leave. */
+    /** How long a frame may take to arrive, and how long one output buffer may take to leave. */
     static final int TRANSFER_TIMEOUT_TICKS = 30;
     /** While its output delays that of others, a connection that reads more slowly than this may be closed. */
     private static final int MIN_OUTPUT_BYTES_PER_TICK = 4 << 20;
@@ -252,11 +252,16 @@ final class Connection extends ByteToMessageDecoder {
         long outputTimeoutTicks = delaysOthers ? 1 + blockedBytes / MIN_OUTPUT_BYTES_PER_TICK : TRANSFER_TIMEOUT_TICKS;
         if (!isEstablished && ++handshakeTicks > HANDSHAKE_TIMEOUT_TICKS) {
             closeWithWarning("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
-        } else if (largeInputFrame != null && ++inputTicks > TRANSFER_TIMEOUT_TICKS) {
+        } else if (isAwaitingRestOfFrame() && ++inputTicks > TRANSFER_TIMEOUT_TICKS) {
             closeWithWarning("a frame was incomplete for " + TRANSFER_TIMEOUT_TICKS + " s");
         } else if (unsentBytes > 0 && ++outputTicks > outputTimeoutTicks) {
             closeWithWarning(unsentBytes + " bytes of output were not read for " + outputTimeoutTicks + " s");
         }
+    }
+
+    /** The rest of a frame may wait in a socket that is not read. That excuses no frame which holds a share of a budget. */
+    private boolean isAwaitingRestOfFrame() {
+        return largeInputFrame != null || (isReadingAllowed && (bytesToSkip > 0 || actualReadableBytes() > 0));
     }
 
     private void queueOpenBuffer() {
@@ -325,6 +330,7 @@ final class Connection extends ByteToMessageDecoder {
             int count = Math.min(bytesToSkip, input.readableBytes());
             input.skipBytes(count);
             bytesToSkip -= count;
+            inputTicks = 0;
         } else {
             try {
                 if (largeInputFrame != null) {
@@ -369,6 +375,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void deliverFrame(ByteBuf body) {
+        inputTicks = 0;
         loop.getEventLoop().countFrame();
         if (++iterationFrameCount == session.getMaxFramesPerIteration()) {
             updateAutoRead();

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,24 +28,27 @@ public final class ServerTls {
     private static final Logger LOGGER = LoggerFactory.getLogger(ServerTls.class);
 
     private final Path directory;
-    private final boolean isNode;
+    /** Null for a gateway. */
+    private final @Nullable String nodeHost;
+
     private final AtomicLong revocationCount = new AtomicLong();
     private List<String> loadedFiles;
     private volatile TlsIdentity identity;
 
-    private ServerTls(Path directory, boolean isNode) throws IOException {
+    private ServerTls(Path directory, @Nullable String nodeHost) throws IOException {
         this.directory = directory;
-        this.isNode = isNode;
+        this.nodeHost = nodeHost;
         this.loadedFiles = readFiles(directory);
-        this.identity = TlsIdentity.load(directory, isNode);
+        this.identity = TlsIdentity.load(directory, nodeHost);
     }
 
-    public static ServerTls loadForNode(Path directory) throws IOException {
-        return new ServerTls(directory, true);
+    /** {@code host} is that of the address at which clients and peers reach the node. */
+    public static ServerTls loadForNode(Path directory, String host) throws IOException {
+        return new ServerTls(directory, host);
     }
 
     public static ServerTls loadForGateway(Path directory) throws IOException {
-        return new ServerTls(directory, false);
+        return new ServerTls(directory, null);
     }
 
     /** Throws unless {@code address} is a loopback address or the process has {@code tls}. */
@@ -69,7 +73,13 @@ public final class ServerTls {
             return;
         }
         TlsIdentity previous = identity;
-        identity = TlsIdentity.load(directory, isNode);
+        TlsIdentity next = TlsIdentity.load(directory, nodeHost);
+        // Only its previous certificate tells a gateway under which host its clients know it.
+        if (nodeHost == null && !previous.hosts().isEmpty() && Collections.disjoint(previous.hosts(), next.hosts())) {
+            throw new IOException(directory.resolve(CERTIFICATE_FILE) + " is for the hosts " + next.hosts()
+                    + "; expected one of " + previous.hosts() + ", or restart the gateway to change its host");
+        }
+        identity = next;
         loadedFiles = files;
         if (!identity.authorities().containsAll(previous.authorities())) {
             revocationCount.incrementAndGet();

@@ -9,6 +9,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -17,21 +18,34 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a TLS directory at one moment.
  *
+ * @param hosts the alternative names of {@code certificate}
+ * @param expiry when the first certificate of its chain ends, including the authority
  * @param acceptor for the connections that the process accepts
  * @param dialer for the connections that a node opens to its peers
  */
 public record TlsIdentity(
-        X509Certificate certificate, List<X509Certificate> authorities, SslContext acceptor, SslContext dialer) {
+        X509Certificate certificate,
+        List<String> hosts,
+        Instant expiry,
+        List<X509Certificate> authorities,
+        SslContext acceptor,
+        SslContext dialer) {
     private static final Pattern PEM_CERTIFICATE =
-            Pattern.compile("-+BEGIN [A-Z0-9 ]*CERTIFICATE-+[^-]+-+END [A-Z0-9 ]*CERTIFICATE-+");
+            Pattern.compile("-+BEGIN [A-Z0-9 ]*CERTIFICATE-+[^-]*(-+END [A-Z0-9 ]*CERTIFICATE-+)?");
 
     /** Returns the certificates of a PEM file, of which there is at least one. Other blocks, such as a key, are skipped. */
     public static List<X509Certificate> readCertificates(Path file) throws IOException {
@@ -39,6 +53,9 @@ public record TlsIdentity(
             List<X509Certificate> certificates = new ArrayList<>();
             Matcher block = PEM_CERTIFICATE.matcher(Files.readString(file, ISO_8859_1));
             while (block.find()) {
+                if (block.group(1) == null) {
+                    throw new IOException(file + " has a truncated certificate");
+                }
                 certificates.add((X509Certificate) CertificateFactory.getInstance("X.509")
                         .generateCertificate(
                                 new ByteArrayInputStream(block.group().getBytes(ISO_8859_1))));
@@ -52,12 +69,17 @@ public record TlsIdentity(
         }
     }
 
-    /** Clients and peers share the port of a node, so it asks for a certificate but requires one only of a peer. */
-    static TlsIdentity load(Path directory, boolean isNode) throws IOException {
+    /**
+     * Clients and peers share the port of a node, so it asks for a certificate but requires one only of a peer.
+     *
+     * @param nodeHost null for a gateway
+     */
+    static TlsIdentity load(Path directory, @Nullable String nodeHost) throws IOException {
         Path caFile = directory.resolve(ServerTls.CA_FILE);
         Path certificateFile = directory.resolve(ServerTls.CERTIFICATE_FILE);
         File keyFile = directory.resolve(ServerTls.KEY_FILE).toFile();
-        X509Certificate certificate = readCertificates(certificateFile).getFirst();
+        List<X509Certificate> chain = readCertificates(certificateFile);
+        X509Certificate certificate = chain.getFirst();
         List<X509Certificate> authorities = readCertificates(caFile);
         try {
             certificate.checkValidity();
@@ -66,28 +88,68 @@ public record TlsIdentity(
                     .build();
             SslContext acceptor = SslContextBuilder.forServer(certificateFile.toFile(), keyFile)
                     .trustManager(authorities)
-                    .clientAuth(isNode ? ClientAuth.OPTIONAL : ClientAuth.NONE)
+                    .clientAuth(nodeHost != null ? ClientAuth.OPTIONAL : ClientAuth.NONE)
                     .protocols(ClientTls.PROTOCOL)
                     .build();
-            // The certificate of a gateway may come from a public authority.
-            verifyHandshake(acceptor, isNode ? caFile : certificateFile);
-            return new TlsIdentity(certificate, authorities, acceptor, dialer);
+            if (nodeHost != null) {
+                verifyHandshake(acceptor, dialer.newHandler(ByteBufAllocator.DEFAULT, nodeHost, 0));
+            } else {
+                // The certificate of a gateway may come from a public authority.
+                verifyHandshake(
+                        acceptor,
+                        ClientTls.createBuilder(certificateFile)
+                                .endpointIdentificationAlgorithm(null)
+                                .build()
+                                .newHandler(ByteBufAllocator.DEFAULT));
+            }
+            return new TlsIdentity(
+                    certificate,
+                    listHosts(certificate),
+                    computeExpiry(chain, authorities),
+                    authorities,
+                    acceptor,
+                    dialer);
         } catch (CertificateException failure) {
             throw new IOException(
                     certificateFile + " is not a currently valid certificate: " + failure.getMessage(), failure);
         } catch (IllegalArgumentException | DecoderException failure) {
             throw new IOException(
-                    "the key, certificate and authority in " + directory + " do not match: " + failure.getMessage(),
+                    "the key, certificate and authority in " + directory + " do not match"
+                            + (nodeHost == null ? "" : ", or are not those of a node at " + nodeHost) + ": "
+                            + findRootCause(failure).getMessage(),
                     failure);
         }
     }
 
-    /** Runs a handshake in memory, because a context accepts a key that belongs to another certificate. */
-    private static void verifyHandshake(SslContext acceptor, Path trustedFile) throws IOException {
-        SslContext verifier = ClientTls.createBuilder(trustedFile)
-                .endpointIdentificationAlgorithm(null)
-                .build();
-        EmbeddedChannel client = new EmbeddedChannel(verifier.newHandler(ByteBufAllocator.DEFAULT));
+    private static Throwable findRootCause(Throwable failure) {
+        return failure.getCause() == null ? failure : findRootCause(failure.getCause());
+    }
+
+    private static List<String> listHosts(X509Certificate certificate) throws CertificateException {
+        Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+        return names == null
+                ? List.of()
+                : names.stream().map(name -> String.valueOf(name.get(1))).toList();
+    }
+
+    /** An authority that was renewed can have several certificates, of which the latest counts. */
+    private static Instant computeExpiry(List<X509Certificate> chain, List<X509Certificate> authorities) {
+        Comparator<X509Certificate> byExpiry = Comparator.comparing(X509Certificate::getNotAfter);
+        Optional<X509Certificate> issuer = authorities.stream()
+                .filter(authority -> authority
+                        .getSubjectX500Principal()
+                        .equals(chain.getLast().getIssuerX500Principal()))
+                .max(byExpiry);
+        return Stream.concat(chain.stream(), issuer.stream())
+                .min(byExpiry)
+                .orElseThrow()
+                .getNotAfter()
+                .toInstant();
+    }
+
+    /** Runs a handshake in memory, because a context checks neither the key, the host nor the purposes of its certificate. */
+    private static void verifyHandshake(SslContext acceptor, SslHandler verifier) {
+        EmbeddedChannel client = new EmbeddedChannel(verifier);
         EmbeddedChannel server = new EmbeddedChannel(acceptor.newHandler(ByteBufAllocator.DEFAULT));
         try {
             while (!client.outboundMessages().isEmpty()) {
