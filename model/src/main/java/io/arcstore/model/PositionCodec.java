@@ -46,6 +46,12 @@ public final class PositionCodec {
     /** Returns the coordinate at {@code position}, or throws INVALID_COORDINATE if the position is not one. */
     public static Coordinate decode(Position position) {
         byte[] bytes = position.bytes();
+        // A segment of two bytes decodes to up to 300 bytes of heap.
+        if (bytes.length > Position.MAX_BYTES) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_COORDINATE,
+                    "position has " + bytes.length + " bytes; the limit is " + Position.MAX_BYTES);
+        }
         List<String> segments = new ArrayList<>();
         for (int start = Position.HASH_BYTES; start < bytes.length; ) {
             int end = findSegmentEnd(bytes, start);
@@ -83,6 +89,21 @@ public final class PositionCodec {
             start = end;
         } while (start < bytes.length);
         return Arrays.copyOf(path, length - 1);
+    }
+
+    /** Returns the bytes of {@link #decodeUtf8Path} inside a JSON string, without decoding it. */
+    public static int countEscapedPathBytes(Position position) {
+        byte[] bytes = position.bytes();
+        int byteCount = -1;
+        int start = Position.HASH_BYTES;
+        for (int end = findSegmentEnd(bytes, start); end >= 0; start = end, end = findSegmentEnd(bytes, start)) {
+            int leadingZeroCount = bytes[end - 1] & 0xFF;
+            byteCount += 1 + leadingZeroCount;
+            for (int index = start + 1; index < end - 1; index++) {
+                byteCount += bytes[index] == '"' || bytes[index] == '\\' ? 2 : 1;
+            }
+        }
+        return byteCount;
     }
 
     /** Returns the last segment of the coordinate at {@code position}, without decoding the others. */

@@ -2,6 +2,7 @@ package io.arcstore.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -15,6 +16,15 @@ import org.junit.jupiter.api.Test;
 class PositionCodecTest extends ModelArbitraries {
     private static final Comparator<String> NUMERIC_ORDER =
             Comparator.<String, BigInteger>comparing(BigInteger::new).thenComparingInt(String::length);
+
+    @Test
+    void oversizedPositionIsRefusedBeforeItsSegmentsAreDecoded() {
+        byte[] bytes = new byte[1_000_000];
+        Arrays.fill(bytes, (byte) 1);
+
+        assertThatThrownBy(() -> PositionCodec.decode(new Position(bytes)))
+                .hasMessageContaining("position has 1000000 bytes; the limit is " + Position.MAX_BYTES);
+    }
 
     @Test
     void encodingOfStoredKeysNeverChanges() {

@@ -1,6 +1,7 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Limits;
+import io.arcstore.model.PositionCodec;
 import io.arcstore.model.StoredDocument;
 
 /**
@@ -24,7 +25,10 @@ public record ScanLimit(long stopBytes, long maxBytes) {
         return new ScanLimit(stopBytes, stopBytes + MAX_DOCUMENT_REPLY_BYTES);
     }
 
+    /** Counts the coordinate in its native or its JSON form, whichever is longer. */
     public static long getReplyBytes(StoredDocument document) {
-        return (long) document.getByteCount() + DOCUMENT_OVERHEAD_BYTES;
+        int coordinateBytes =
+                Math.max(document.position().bytes().length, PositionCodec.countEscapedPathBytes(document.position()));
+        return (long) coordinateBytes + document.json().length + DOCUMENT_OVERHEAD_BYTES;
     }
 }

@@ -41,12 +41,14 @@ public final class JsonReader {
             .build();
 
     private final char[] text;
+    private final SurrogateMask mask;
     private final JsonParser parser;
     private final ErrorCode errorCode;
     private final String subject;
 
-    private JsonReader(char[] text, JsonParser parser, ErrorCode errorCode, String subject) {
+    private JsonReader(char[] text, SurrogateMask mask, JsonParser parser, ErrorCode errorCode, String subject) {
         this.text = text;
+        this.mask = mask;
         this.parser = parser;
         this.errorCode = errorCode;
         this.subject = subject;
@@ -65,8 +67,9 @@ public final class JsonReader {
             throw new ArcstoreException(errorCode, subject + " is not valid UTF-8 at byte offset " + bytes.position());
         }
         char[] text = characters.array();
+        SurrogateMask mask = new SurrogateMask(text, characters.position());
         try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text, 0, characters.position())) {
-            JsonReader reader = new JsonReader(text, parser, errorCode, subject);
+            JsonReader reader = new JsonReader(text, mask, parser, errorCode, subject);
             try {
                 return reader.readRoot(valueReader);
             } catch (JacksonException failure) {
@@ -130,7 +133,9 @@ public final class JsonReader {
     public byte[] readDocument() {
         int start = getTokenStart();
         skipDocument();
-        byte[] json = new String(text, start, getTokenEnd() - start).getBytes(StandardCharsets.UTF_8);
+        int end = getTokenEnd();
+        mask.restoreRange(start, end);
+        byte[] json = new String(text, start, end - start).getBytes(StandardCharsets.UTF_8);
         JsonDocuments.validateSize(json.length);
         return json;
     }

@@ -47,7 +47,8 @@ class JsonDocumentsTest {
                 "NaN",
                 "nul",
                 "truex",
-                "{\"\\ud800\":1}",
+                "{\"\\ud80\":1}",
+                "{\"\\ud80g\":1}",
                 "1x",
                 "[1x]",
                 "\"a",
@@ -71,6 +72,25 @@ class JsonDocumentsTest {
     @ValueSource(strings = {"22c0af22", "22eda08022", "22f490808022", "22ff22", "22e282"})
     void malformedUtf8IsRefused(String hex) {
         assertRefused(HexFormat.of().parseHex(hex), ErrorCode.INVALID_DOCUMENT, "not valid UTF-8 at byte offset 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\\ud83d", "\\uDE00x", "\\\":\\uD83D\\n", "\\ud83d\\ude00", "\\\\ud83d"})
+    void nameMayHaveAnyEscapedSurrogate(String name) {
+        String document = "{\"" + name + "\" :[\"" + name + "\",{\"" + name + "\":1}]}";
+        byte[] json = document.getBytes(UTF_8);
+
+        JsonDocuments.validate(json);
+        List<byte[]> embedded = JsonReader.parse(
+                ("[" + document + "," + document + "]").getBytes(UTF_8),
+                ErrorCode.INVALID_REQUEST,
+                "request",
+                reader -> reader.readArray(2, reader::readDocument));
+
+        assertThat(embedded).containsExactly(json, json);
+        assertThat(JsonDocuments.applyMergePatch(json, ("{\"" + name + "\":null}").getBytes(UTF_8)))
+                .asString(UTF_8)
+                .isEqualTo("{}");
     }
 
     @Test
