@@ -61,7 +61,8 @@ final class WriteCall extends ArcCall {
     @Override
     Request createRequest(Arc arc) {
         boolean isRetry = mayBeApplied();
-        if (lowWatermarkArcId != NO_ARC && lowWatermarkArcId != arc.id()) {
+        // The coordinator arc need not be a child of the previous one, so its first index can be long evicted.
+        if (lowWatermarkArcId != NO_ARC && lowWatermarkArcId != arc.id() && (isRetry || !isCrossArc)) {
             lowWatermark = Math.min(lowWatermark, arc.firstIndex());
         } else if (!isRetry) {
             Route route = context.table().getRoute(arc);

@@ -8,18 +8,23 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.node.port.NodeOptions;
+import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.routing.Operation;
+import io.arcstore.storage.api.DocumentStore;
+import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.Environment;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -125,6 +130,39 @@ class IdempotencyKeyTest {
 
         assertThat(awaitResult(batch)).isEqualTo(ErrorCode.INVALID_REQUEST);
         assertThat(client.awaitJson(SECOND)).isNull();
+    }
+
+    /** The batch goes to the arc of its first operation, and then needs a current low watermark of the coordinator arc. */
+    @Test
+    void crossArcBatchSucceedsThroughAFailoverOfACoordinatorArcThatHasEvictedResults() {
+        splitAt("sellers/1/orders/5");
+        cluster.getOperator()
+                .requestMove(cluster.getInspector().getArc(FIRST).id(), List.of("n4", "n5", "n6"))
+                .awaitValue();
+        cluster.awaitHealthy();
+        for (int index = 0; index < 10 * MAX_DEDUPLICATION_ENTRIES; index++) {
+            client.put("sellers/1/billing", "1").awaitValue();
+        }
+
+        cluster.getNode(cluster.getInspector().findLeader(1)).setPaused(true);
+
+        assertThat(awaitResult(startBatch("key", "2", Operation.put("sellers/1/billing", new byte[] {'2'}))))
+                .isInstanceOf(Long.class);
+    }
+
+    /** A crash during a split can leave them. They must not join the results of a later snapshot of that arc. */
+    @Test
+    void startDeletesTheStoredResultsOfAnArcWithoutAState() {
+        byte[] chunkKey = MetadataKind.WRITE_RESULTS.createKey(2, 20);
+        getStore("n1").write(List.of(new StoreOperation.PutMetadata(chunkKey, new byte[16])), () -> {});
+        flushStore("n1");
+
+        restartAllNodes();
+        assertThat(listMetadataKeysAtStart("n1")).contains(chunkKey);
+        flushStore("n1");
+        restartAllNodes();
+
+        assertThat(listMetadataKeysAtStart("n1")).isNotEmpty().doesNotContain(chunkKey);
     }
 
     @Test
@@ -264,6 +302,23 @@ class IdempotencyKeyTest {
     private Object putWithKey(String coordinate, String key) {
         return awaitResult(
                 startWrite(List.of(Operation.put(coordinate, new byte[] {'7'}).withIdempotencyKey(key))));
+    }
+
+    private DocumentStore getStore(String nodeId) {
+        return cluster.getNode(nodeId).getProcess().getDisk().getStore();
+    }
+
+    private void flushStore(String nodeId) {
+        cluster.runFor(TimeUnit.SECONDS.toNanos(1));
+        AtomicBoolean isFlushed = new AtomicBoolean();
+        getStore(nodeId).flush(() -> isFlushed.set(true));
+        cluster.waitUntil("the store is durable", isFlushed::get);
+    }
+
+    private List<byte[]> listMetadataKeysAtStart(String nodeId) {
+        List<byte[]> keys = new ArrayList<>();
+        getStore(nodeId).loadMetadata((key, _) -> keys.add(key));
+        return keys;
     }
 
     private void splitAt(String coordinate) {
