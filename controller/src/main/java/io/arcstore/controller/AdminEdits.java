@@ -5,6 +5,7 @@ import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
+import io.arcstore.model.planner.ArcLimit;
 import io.arcstore.model.planner.MemberValidator;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class AdminEdits {
                 && countStayingNodes(members) >= defaultFactor) {
             draft.setSettings(topology.getSettings().withReplicationFactor(defaultFactor));
         }
+        ArcLimit.validateChange(topology, draft.getCluster());
     }
 
     static void changeSettings(TopologyDraft draft, ControllerRequest.ChangeSettings change) {
@@ -70,6 +72,7 @@ final class AdminEdits {
                         MIN_REBUILD_DELAY_MILLIS),
                 current.replicasPerNode(),
                 current.isReplicationFactorExplicit() || change.replicationFactor() != null));
+        ArcLimit.validateChange(draft.getBase(), draft.getCluster());
     }
 
     static ArcstoreException createRefusal(String message) {

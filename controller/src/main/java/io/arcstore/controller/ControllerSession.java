@@ -67,10 +67,9 @@ final class ControllerSession {
                 commitEdit(draft -> TokenEdits.revokeToken(draft, revoke.digest()), responder);
             case ControllerRequest.ChangeMembers change
             when change.isDryRun() -> previews.previewChange(change.change(), responder);
-            case ControllerRequest.ChangeMembers change ->
-                commitEdit(draft -> changeMembers(draft, change.change()), responder);
+            case ControllerRequest.ChangeMembers change -> commitEdit(draft -> changeMembers(draft, change), responder);
             case ControllerRequest.ChangeSettings change ->
-                commitEdit(draft -> AdminEdits.changeSettings(draft, change), responder);
+                commitEdit(draft -> changeSettings(draft, change), responder);
             case ControllerRequest.FinalizeUpgrade upgrade ->
                 new UpgradeFinalizer(host, writer, statusRelay, upgrade.release(), responder).start();
             case ControllerRequest.Drain drain -> drainProtocol.drain(drain, responder);
@@ -122,10 +121,24 @@ final class ControllerSession {
                 .forEach(member -> host.sendMessage(member.id(), new PeerMessage.TopologyQuery(topology.getEpoch())));
     }
 
-    private void changeMembers(TopologyDraft draft, ControllerRequest.MemberChange change) {
-        AdminEdits.changeMembers(draft, change);
-        if (!draft.isEmpty()) {
-            rebalancer.onMemberChange(change);
+    private void changeMembers(TopologyDraft draft, ControllerRequest.ChangeMembers request) {
+        AdminEdits.changeMembers(draft, request.change());
+        boolean hasEffect = !draft.isEmpty();
+        fenceEdit(draft, request.epoch());
+        if (hasEffect) {
+            rebalancer.onMemberChange(request.change());
+        }
+    }
+
+    private static void changeSettings(TopologyDraft draft, ControllerRequest.ChangeSettings request) {
+        AdminEdits.changeSettings(draft, request);
+        fenceEdit(draft, request.epoch());
+    }
+
+    private static void fenceEdit(TopologyDraft draft, long requestEpoch) {
+        if (requestEpoch != ControllerRequest.ANY_EPOCH) {
+            draft.requireCurrentRequest(requestEpoch);
+            draft.supersedeEarlierRequests();
         }
     }
 

@@ -69,7 +69,7 @@ final class DrainProtocol {
             return;
         }
         if (checked.getCluster().updatedEpoch() > requestEpoch) {
-            responder.accept(TopologyWriter.toRefusal(createStaleRequestError(checked, requestEpoch)));
+            responder.accept(TopologyWriter.toRefusal(TopologyDraft.createStaleRequestError(checked, requestEpoch)));
             return;
         }
         if (writer.isLeading() && !reports.findUnfoldedFences().isEmpty()) {
@@ -200,9 +200,7 @@ final class DrainProtocol {
             throw new ArcstoreException(ErrorCode.UNAVAILABLE, "the last resume is still opening fences");
         }
         draft.addDrainedNodes(nodeIds);
-        if (!draft.isEmpty() && draft.getBase().getCluster().updatedEpoch() > requestEpoch) {
-            throw createStaleRequestError(draft.getBase(), requestEpoch);
-        }
+        draft.requireCurrentRequest(requestEpoch);
         requestFences(draft);
     }
 
@@ -226,14 +224,6 @@ final class DrainProtocol {
         }
         draft.clearDrainedNodes();
         requestFences(draft);
-    }
-
-    private static ArcstoreException createStaleRequestError(Topology topology, long requestEpoch) {
-        return new ArcstoreException(
-                ErrorCode.CONDITION_FAILED,
-                "the request relies on epoch " + requestEpoch
-                        + ", but the members, the settings or the drain state changed in epoch "
-                        + topology.getCluster().updatedEpoch());
     }
 
     private static ControllerResponse.FenceProgress getProgress(TopologyDraft latest, Predicate<Placement> isPending) {

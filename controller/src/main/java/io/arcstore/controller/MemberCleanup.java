@@ -24,7 +24,7 @@ final class MemberCleanup {
         this.reports = reports;
     }
 
-    /** Sends an arc back to its current owners when a node that it was to gain is down. It is planned again afterwards. */
+    /** Sends an arc back to its current owners when a node that it was to gain is down, or most of those that it was to keep. It is planned again afterwards. */
     void supersedeMovesToDownNodes(TopologyDraft draft) {
         Set<String> downNodeIds = draft.getBase().getCluster().members().stream()
                 .filter(member -> reports.isDown(member.id(), member.isLeaving() ? 0 : MOVE_TARGET_TIMEOUT_NANOS))
@@ -36,10 +36,8 @@ final class MemberCleanup {
         for (Placement committedRow : draft.getBase().getPlacements()) {
             if (committedRow.move() != null && !draft.isFull()) {
                 Placement row = draft.getRow(committedRow.arc().id());
-                List<String> owners = row.arc().owners();
-                if (row.getTargetOwners().stream()
-                        .anyMatch(nodeId -> downNodeIds.contains(nodeId) && !owners.contains(nodeId))) {
-                    draft.requestMove(row.arc().id(), owners);
+                if (isMoveBlocked(row, downNodeIds)) {
+                    draft.requestMove(row.arc().id(), row.arc().owners());
                 }
             }
         }
@@ -64,6 +62,17 @@ final class MemberCleanup {
         candidateIds.stream()
                 .filter(nodeId -> !involvingArcIds.containsKey(nodeId))
                 .forEach(draft::banMember);
+    }
+
+    private static boolean isMoveBlocked(Placement row, Set<String> downNodeIds) {
+        List<String> owners = row.arc().owners();
+        List<String> targets = row.getTargetOwners();
+        return targets.stream().anyMatch(nodeId -> downNodeIds.contains(nodeId) && !owners.contains(nodeId))
+                || (isMajorityDown(targets, downNodeIds) && !isMajorityDown(owners, downNodeIds));
+    }
+
+    private static boolean isMajorityDown(List<String> nodeIds, Set<String> downNodeIds) {
+        return 2 * nodeIds.stream().filter(downNodeIds::contains).count() > nodeIds.size();
     }
 
     private boolean owesNoCleanup(String nodeId) {

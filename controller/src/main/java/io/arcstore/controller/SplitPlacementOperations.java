@@ -8,6 +8,7 @@ import io.arcstore.controller.split.SplitProposal;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
+import io.arcstore.model.planner.ArcLimit;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Response;
@@ -54,13 +55,18 @@ final class SplitPlacementOperations {
     Response advanceRequest(ControllerRequest.SplitRoot request) {
         Topology topology = host.getTopology();
         try {
-            RequestedSplit split = new RequestedSplit(topology, request.coordinate(), this::addProposal);
+            RequestedSplit split = new RequestedSplit(topology, request.coordinate(), this::addRequestedProposal);
             boolean isComplete = switch (request.layout()) {
                 case ControllerRequest.Stripes stripes -> split.advanceToStripes(stripes.count());
                 case ControllerRequest.Boundaries boundaries -> split.advanceToBoundaries(boundaries.children());
                 case ControllerRequest.EqualPartitions partitions ->
                     split.advanceToPartitions(partitions.count(), this::findReport, splitter);
             };
+            if (!isComplete && !hasRoomForRequest()) {
+                throw AdminEdits.createRefusal("cannot split " + request.coordinate() + ": the cluster has "
+                        + topology.getPlacements().size() + " arcs, which is too close to the limit of "
+                        + ArcLimit.MAX_REPLICAS_PER_NODE + " replicas on one node; add nodes first");
+            }
             return new ControllerResponse.SplitProgress(topology.getEpoch(), isComplete);
         } catch (ArcstoreException refusal) {
             return TopologyWriter.toRefusal(refusal);
@@ -89,6 +95,18 @@ final class SplitPlacementOperations {
         if (!host.getTopology().getCluster().isDraining()) {
             addProposal(proposal);
         }
+    }
+
+    private void addRequestedProposal(SplitProposal proposal) {
+        if (hasRoomForRequest()) {
+            addProposal(proposal);
+        }
+    }
+
+    private boolean hasRoomForRequest() {
+        Topology topology = host.getTopology();
+        return topology.getPlacements().size() + RequestedSplit.MAX_ARCS_PER_PROPOSAL
+                <= ArcLimit.computeMaxArcCount(topology.getCluster());
     }
 
     private void addProposal(SplitProposal proposal) {

@@ -2,9 +2,11 @@ package io.arcstore.controller;
 
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ClusterState;
 import io.arcstore.model.ClusterVersion;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Fence;
 import io.arcstore.model.Member;
 import io.arcstore.model.Move;
@@ -12,6 +14,7 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.planner.ArcLimit;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +41,8 @@ final class TopologyDraft {
     private List<AccessToken> tokens;
     private @Nullable ClusterVersion version;
     private long nextArcId;
+    private long spareArcCount;
+    private boolean supersedesEarlierRequests;
 
     TopologyDraft(Topology base) {
         this.base = base;
@@ -79,8 +84,33 @@ final class TopologyDraft {
                 base.getClusterId(),
                 base.getEpoch(),
                 getEpoch(),
-                isClusterChanged() ? createCluster(getEpoch()) : null,
+                isClusterChanged() ? getCluster() : null,
                 List.copyOf(changedRows.values()));
+    }
+
+    /** Returns the cluster state with the edits. */
+    ClusterState getCluster() {
+        return createCluster(getEpoch());
+    }
+
+    /** Throws CONDITION_FAILED if this draft has an effect and the cluster state has changed after {@code requestEpoch}. */
+    void requireCurrentRequest(long requestEpoch) {
+        if (!isEmpty() && base.getCluster().updatedEpoch() > requestEpoch) {
+            throw createStaleRequestError(base, requestEpoch);
+        }
+    }
+
+    /** Counts as a change of the cluster state even without an effect, so that no earlier request takes effect later. */
+    void supersedeEarlierRequests() {
+        supersedesEarlierRequests = true;
+    }
+
+    static ArcstoreException createStaleRequestError(Topology topology, long requestEpoch) {
+        return new ArcstoreException(
+                ErrorCode.CONDITION_FAILED,
+                "the request relies on epoch " + requestEpoch
+                        + ", but the members, the settings or the drain state changed in epoch "
+                        + topology.getCluster().updatedEpoch());
     }
 
     void setSettings(ClusterSettings newSettings) {
@@ -193,7 +223,7 @@ final class TopologyDraft {
         }
     }
 
-    /** Requests the split that {@code factory} creates for this epoch and for the next unused arc ids. */
+    /** Requests the split that {@code factory} creates for this epoch and for the next unused arc ids, unless it exceeds the {@link ArcLimit}. */
     void requestSplit(long arcId, SplitFactory factory) {
         Placement row = getRow(arcId);
         if (row.isChanging() || arcId == Arc.CONTROLLER_ID) {
@@ -201,8 +231,13 @@ final class TopologyDraft {
         }
         if (nextArcId == 0) {
             nextArcId = findNextArcId();
+            spareArcCount = ArcLimit.countSpareArcs(base);
         }
         Split split = factory.createSplit(getEpoch(), nextArcId);
+        if (split.getReservedIdCount() > spareArcCount) {
+            return;
+        }
+        spareArcCount -= split.getReservedIdCount();
         nextArcId += split.getReservedIdCount();
         putRow(new Placement(getEpoch(), row.arc(), row.preferredLeader(), row.desiredFence(), null, split));
     }
@@ -229,7 +264,8 @@ final class TopologyDraft {
     }
 
     private boolean isClusterChanged() {
-        return !createCluster(base.getCluster().updatedEpoch()).equals(base.getCluster());
+        return supersedesEarlierRequests
+                || !createCluster(base.getCluster().updatedEpoch()).equals(base.getCluster());
     }
 
     private ClusterState createCluster(long updatedEpoch) {

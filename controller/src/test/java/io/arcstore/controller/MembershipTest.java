@@ -112,6 +112,22 @@ class MembershipTest {
     }
 
     @Test
+    void loweringTheFactorJustAfterANodeDiedLeavesNoArcWaitingForIt() {
+        cluster.runForSeconds(5);
+        cluster.arcs.values().forEach(arc -> arc.isStalled = true);
+        cluster.downNodes.add("n2");
+        cluster.call(new ControllerRequest.ChangeSettings(null, null, null, 1));
+        cluster.runUntil(() -> countArcsTargetingOnly("n2") > 0);
+
+        cluster.runForSeconds(20);
+
+        assertThat(countArcsTargetingOnly("n2")).isZero();
+        cluster.arcs.values().forEach(arc -> arc.isStalled = false);
+        cluster.runUntilBacklogIsZero();
+        assertThat(cluster.getStoredBytes("n2")).isZero();
+    }
+
+    @Test
     void aNodeThatStaysDownIsRebuiltAfterTheDelayAndStaysAMember() {
         cluster.call(new ControllerRequest.ChangeSettings(null, null, 60_000L));
         cluster.downNodes.add("n2");
@@ -146,6 +162,31 @@ class MembershipTest {
 
         assertThat(cluster.arcs.values()).allMatch(arc -> arc.usage.byteCount() <= FakeCluster.ARC_BYTES / 2);
         cluster.history.forEach(MembershipTest::assertArcsAreContiguous);
+    }
+
+    @Test
+    void aDelayedCopyOfAChangeCannotUndoALaterOne() {
+        var lowering = new ControllerRequest.ChangeSettings(null, null, null, 1, getEpoch());
+        cluster.call(lowering);
+        assertThat(cluster.call(lowering)).isInstanceOf(ControllerResponse.Committed.class);
+        var reweighting = new ControllerRequest.ChangeMembers(new SetWeight("n2", 2), false, getEpoch());
+        cluster.call(reweighting);
+        cluster.call(new ControllerRequest.ChangeSettings(null, null, null, 3, getEpoch()));
+        cluster.call(new ControllerRequest.ChangeMembers(new SetWeight("n2", 1), false, getEpoch()));
+
+        assertStale(lowering);
+        assertStale(reweighting);
+        assertThat(cluster.getTopology().getSettings().replicationFactor()).isEqualTo(3);
+        assertThat(cluster.getTopology().getMember("n2").weight()).isEqualTo(1);
+    }
+
+    @Test
+    void anAbandonedChangeCannotFollowALaterOneThatHadNoEffect() {
+        var abandoned = new ControllerRequest.ChangeMembers(new ReplaceNode("n3", "n2"), false, getEpoch());
+
+        cluster.call(new ControllerRequest.ChangeMembers(new SetWeight("n2", 1), false, getEpoch()));
+
+        assertStale(abandoned);
     }
 
     @Test
@@ -185,6 +226,23 @@ class MembershipTest {
         }
         cluster.runForSeconds(1);
         assertThat(cluster.getTopology().getEpoch()).isEqualTo(1);
+    }
+
+    private long getEpoch() {
+        return cluster.getTopology().getEpoch();
+    }
+
+    private void assertStale(ControllerRequest request) {
+        assertThat(cluster.call(request))
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.CONDITION_FAILED));
+    }
+
+    private long countArcsTargetingOnly(String nodeId) {
+        return cluster.getTopology().getPlacements().stream()
+                .filter(row -> row.getTargetOwners().equals(List.of(nodeId)))
+                .count();
     }
 
     private static AddNodes createJoin(String clusterId, String nodeId, String address) {

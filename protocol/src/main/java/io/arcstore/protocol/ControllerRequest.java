@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * INVALID_REQUEST and FORBIDDEN mean that it cannot be met and has changed nothing.
  */
 public sealed interface ControllerRequest extends Request {
+    /** The epoch of a change that is not fenced: a join, or a request of an earlier release. */
+    long ANY_EPOCH = 0;
+
     /** Asks for a {@link Response.TopologyResult} that includes every epoch committed before this request. */
     @Tag(49754)
     record ConfirmTopology(long baseEpoch) implements ControllerRequest {}
@@ -27,18 +30,40 @@ public sealed interface ControllerRequest extends Request {
     /**
      * Changes the members and answers {@link ControllerResponse.Committed} while data has still to move. A dry run
      * changes nothing and answers {@link ControllerResponse.PlanPreview}.
+     *
+     * @param epoch as in {@link Drain}, or {@link #ANY_EPOCH}
      */
     @Tag(56059)
-    record ChangeMembers(MemberChange change, boolean isDryRun) implements ControllerRequest {}
+    record ChangeMembers(
+            MemberChange change,
+            boolean isDryRun,
+            @OptionalField(1) long epoch) implements ControllerRequest {
+        public ChangeMembers(MemberChange change, boolean isDryRun) {
+            this(change, isDryRun, ANY_EPOCH);
+        }
+    }
 
-    /** Replaces the settings that are not null, and answers {@link ControllerResponse.Committed}. */
+    /**
+     * Replaces the settings that are not null, and answers {@link ControllerResponse.Committed}.
+     *
+     * @param epoch as in {@link Drain}, or {@link #ANY_EPOCH}
+     */
     @Tag(22743)
     record ChangeSettings(
             @Nullable Long migrationBytesPerSecond,
             @Nullable Long maxArcBytes,
             @Nullable Long rebuildDelayMillis,
-            @OptionalField(1) @Nullable Integer replicationFactor)
+            @OptionalField(1) @Nullable Integer replicationFactor,
+            @OptionalField(2) long epoch)
             implements ControllerRequest {
+        public ChangeSettings(
+                @Nullable Long migrationBytesPerSecond,
+                @Nullable Long maxArcBytes,
+                @Nullable Long rebuildDelayMillis,
+                @Nullable Integer replicationFactor) {
+            this(migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, replicationFactor, ANY_EPOCH);
+        }
+
         /** Creates a change that keeps the replication factor. */
         public ChangeSettings(
                 @Nullable Long migrationBytesPerSecond, @Nullable Long maxArcBytes, @Nullable Long rebuildDelayMillis) {

@@ -15,8 +15,6 @@ final class ControllerCalls {
     /** Covers a failover of the controller, and a dry run that waits for the first reports to the new leader. */
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-    private static final int MAX_ATTEMPTS = 5;
-
     private ControllerCalls() {}
 
     /** Returns the response as {@code responseType}, or throws {@link ArcstoreException} for a refusal. */
@@ -27,12 +25,13 @@ final class ControllerCalls {
     /** Sends a request that relies on the latest epoch, and a new one if another change commits in between. */
     static <T extends Response> T callAtLatestEpoch(
             ArcstoreClient client, LongFunction<ControllerRequest> createRequest, Class<T> responseType) {
-        for (int attempt = 1; ; attempt++) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (true) {
             try {
                 return call(
                         client, createRequest.apply(fetchLatestTopology(client).getEpoch()), responseType);
             } catch (ArcstoreException failure) {
-                if (failure.getCode() != ErrorCode.CONDITION_FAILED || attempt == MAX_ATTEMPTS) {
+                if (failure.getCode() != ErrorCode.CONDITION_FAILED || System.nanoTime() - deadlineNanos >= 0) {
                     throw failure;
                 }
             }

@@ -36,9 +36,9 @@ public abstract class MemberChangeCommand extends AdminCommand {
                     output);
             return 0;
         }
-        long epoch = ControllerCalls.call(
+        long epoch = ControllerCalls.callAtLatestEpoch(
                         client,
-                        new ControllerRequest.ChangeMembers(getChange(), false),
+                        latestEpoch -> new ControllerRequest.ChangeMembers(getChange(), false, latestEpoch),
                         ControllerResponse.Committed.class)
                 .epoch();
         if (!skipsWait) {

@@ -9,6 +9,7 @@ import io.arcstore.protocol.ControllerResponse;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,10 +44,13 @@ public final class SettingsCommand extends AdminCommand {
                 && ControllerCalls.fetchLatestTopology(client).getSettings().replicationFactor() > 1) {
             new ClusterScrub(client).requireReadableFiles();
         }
-        var change = new ControllerRequest.ChangeSettings(
-                migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, replicationFactor);
-        if (!change.equals(new ControllerRequest.ChangeSettings(null, null, null))) {
-            ControllerCalls.call(client, change, ControllerResponse.Committed.class);
+        if (Stream.of(migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, replicationFactor)
+                .anyMatch(Objects::nonNull)) {
+            ControllerCalls.callAtLatestEpoch(
+                    client,
+                    epoch -> new ControllerRequest.ChangeSettings(
+                            migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, replicationFactor, epoch),
+                    ControllerResponse.Committed.class);
         }
         printSettings(ControllerCalls.fetchLatestTopology(client));
         return 0;

@@ -77,8 +77,10 @@ public final class LoadSummary {
         double totalWidth =
                 wholeArcs.stream().mapToDouble(LoadSummary::getWidth).sum();
         bytesPerWidth = totalWidth == 0 ? 0 : total.byteCount() / totalWidth;
-        sizeLimit =
-                SizeLimit.create(topology, (double) SizeLimit.getPaddedBytes(total) / Math.max(1, wholeArcs.size()));
+        sizeLimit = SizeLimit.create(
+                topology,
+                sumUsage(reports).byteCount(),
+                (double) SizeLimit.getPaddedBytes(total) / Math.max(1, wholeArcs.size()));
         hottestArcs = selectCandidates(wholeArcs, report -> report.writesPerSecond() > 0, ArcReport::writesPerSecond);
         densestArcs = selectCandidates(wholeArcs, this::isDense, this::getExcessBytes);
     }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class RequestedSplit {
     private static final int MAX_PARTITION_COUNT = 64;
 
+    /** A proposal also cuts on both sides of the root. */
+    public static final int MAX_ARCS_PER_PROPOSAL = MAX_PARTITION_COUNT + 2;
+
     private final Topology topology;
     private final Coordinate coordinate;
     private final Position position;

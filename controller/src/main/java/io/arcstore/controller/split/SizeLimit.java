@@ -2,6 +2,7 @@ package io.arcstore.controller.split;
 
 import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
+import io.arcstore.model.planner.ArcLimit;
 import io.arcstore.model.planner.Planner;
 
 /** The size above which a root, or a partition of one, is split. */
@@ -12,11 +13,11 @@ public record SizeLimit(long maxBytes, double maxPaddedBytes) {
     private static final double MEAN_ARC_RATIO = 2;
 
     /** Where every node holds every arc, a split spreads nothing, and only the maximum size of an arc applies. */
-    static SizeLimit create(Topology topology, double meanPaddedArcBytes) {
+    static SizeLimit create(Topology topology, long totalBytes, double meanPaddedArcBytes) {
         boolean canSpread =
                 topology.getCluster().members().size() > topology.getSettings().replicationFactor();
         return new SizeLimit(
-                topology.getSettings().maxArcBytes(),
+                ArcLimit.computeMaxArcBytes(topology.getCluster(), (double) totalBytes),
                 canSpread
                         ? Math.max(Planner.MIN_ROOT_SPLIT_BYTES, MEAN_ARC_RATIO * meanPaddedArcBytes)
                         : Double.POSITIVE_INFINITY);

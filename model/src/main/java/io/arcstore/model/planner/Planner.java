@@ -35,7 +35,7 @@ public final class Planner {
             }
         }
         List<Plan.SplitRequest> splits =
-                input.isRebalancingAllowed() ? SplitPlanner.planSplits(layout, topology.getSettings()) : List.of();
+                input.isRebalancingAllowed() ? SplitPlanner.planSplits(layout, topology) : List.of();
         return new Plan(moves, leaderChanges, splits, movedBytes, movedDocuments);
     }
 
