@@ -55,11 +55,11 @@ groups:
         annotations:
           summary: "The arcs of {{ $labels.instance }} refuse writes that add data. Delete data, or add nodes or disk space."
       - alert: ArcstoreMigrationStalled
-        expr: arcstore_backlog_records > 0 and changes(arcstore_backlog_records[30m]) == 0
+        expr: sum by (job) (arcstore_backlog_records) > 0 and resets(sum by (job) (arcstore_backlog_records)[30m:1m]) == 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "The backlog of {{ $labels.instance }} does not change. Look for unreachable nodes and full disks in 'arcstore status'."
+          summary: "The migration backlog of {{ $labels.job }} does not decrease. Look for unreachable nodes and full disks in 'arcstore status'."
       - alert: ArcstoreNodeOnOldEpoch
         expr: arcstore_epoch < scalar(max(arcstore_epoch offset 2m))
         for: 2m

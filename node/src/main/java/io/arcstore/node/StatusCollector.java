@@ -46,7 +46,8 @@ final class StatusCollector {
                 context.topology().getDurableRequiredVersion(),
                 topology == null ? null : historyGuard.collectEvidence(),
                 context.log().getDiskSpace(),
-                context.topology().hasUnflushedTokens());
+                context.topology().hasUnflushedTokens(),
+                context.peers().getOwnHealth().isDiskStalled());
     }
 
     /** Counts what is left to delete, and 1 for a replica that is catching up: only {@link Backlog} knows its size. */

@@ -5,6 +5,7 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -65,6 +66,25 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
         }
         records.keySet().removeIf(nodeId -> topology.findMember(nodeId) == null);
         return new Backlog(records, topology.getCluster().isRebalancing());
+    }
+
+    /**
+     * Returns the part of the backlog that one node can report alone, so that the parts add up to about the total. The leader of a
+     * moving arc counts its documents, because a receiver cannot know them. Any backlog that the topology shows counts as at least 1.
+     */
+    public static long computeNodeShare(Topology topology, Response.NodeStatus status) {
+        Backlog known = compute(topology, List.of(status));
+        long records = known.getRecords(status.nodeId());
+        for (ReplicaStatus replica : status.replicas()) {
+            Placement placement = topology.findPlacement(replica.arc().id());
+            if (placement != null && status.nodeId().equals(replica.leader())) {
+                records += replica.usage().documentCount()
+                        * placement.getTargetOwners().stream()
+                                .filter(target -> !replica.arc().owners().contains(target))
+                                .count();
+            }
+        }
+        return Math.max(records, Math.min(1, known.getTotalRecords()));
     }
 
     public long getRecords(String nodeId) {

@@ -156,6 +156,7 @@ public sealed interface Response
      *
      * @param durableRequiredVersion the format version below which a release refuses the disk of the node
      * @param hasUnflushedTokens whether a crash would undo a change of the tokens up to {@code epoch}
+     * @param isDiskStalled whether its disk makes no progress, so that its peers count it as unreachable
      */
     @Tag(33726)
     record NodeStatus(
@@ -169,7 +170,8 @@ public sealed interface Response
             @OptionalField(2) int durableRequiredVersion,
             @OptionalField(11) @Nullable StalenessEvidence stalenessEvidence,
             @OptionalField(3) @Nullable DiskSpace diskSpace,
-            @OptionalField(12) boolean hasUnflushedTokens)
+            @OptionalField(12) boolean hasUnflushedTokens,
+            @OptionalField(21) boolean isDiskStalled)
             implements Response {
         public NodeStatus(
                 String nodeId,
@@ -193,6 +195,7 @@ public sealed interface Response
                     durableRequiredVersion,
                     stalenessEvidence,
                     diskSpace,
+                    false,
                     false);
         }
     }

@@ -20,6 +20,7 @@ public record StopSafety(List<Long> arcIdsWithoutMajority) {
     public static StopSafety check(
             Topology topology, Collection<Response.NodeStatus> statuses, Collection<String> stoppedNodeIds) {
         Set<String> remainingNodeIds = statuses.stream()
+                .filter(status -> !status.isDiskStalled())
                 .map(Response.NodeStatus::nodeId)
                 .filter(nodeId -> !stoppedNodeIds.contains(nodeId))
                 .collect(Collectors.toSet());

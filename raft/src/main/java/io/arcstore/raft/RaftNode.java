@@ -337,7 +337,7 @@ public final class RaftNode {
         return host.getSpeed(self.nodeId()) == NodeSpeed.SLOW;
     }
 
-    boolean hasLiveLeader() {
+    public boolean hasLiveLeader() {
         return leaderId != null && isReachable(leaderId);
     }
 

@@ -77,7 +77,7 @@ final class ClusterJoiner implements AutoCloseable {
         });
     }
 
-    /** Throws if {@code topology} bans this node or its release, or has its id at another address. */
+    /** Throws if {@code topology} bans this node or its release, or has its id at another address, zone or machine. */
     void checkIdentity(Topology topology) {
         topology.getCluster().getVersion().checkRelease(Release.CURRENT);
         if (topology.getCluster().removedNodeIds().contains(self.id())) {
@@ -91,6 +91,22 @@ final class ClusterJoiner implements AutoCloseable {
                     ErrorCode.INVALID_REQUEST,
                     "node id " + self.id() + " belongs to the member at " + member.address() + ", not at "
                             + self.address());
+        }
+        if (member != null && configuration.isZoneExplicit()) {
+            requireUnchanged("--zone", member.zone(), self.zone());
+        }
+        if (member != null && configuration.isMachineExplicit()) {
+            requireUnchanged("--machine", member.machine(), self.machine());
+        }
+    }
+
+    private void requireUnchanged(String option, String joinedValue, String givenValue) {
+        if (!joinedValue.equals(givenValue)) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    option + " is " + givenValue + ", but node " + self.id() + " joined with " + joinedValue
+                            + ", which cannot change; start it with " + option + " " + joinedValue
+                            + ", or replace it with a new node");
         }
     }
 

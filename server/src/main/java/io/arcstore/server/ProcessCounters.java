@@ -50,6 +50,7 @@ final class ProcessCounters {
                 status.durableRequiredVersion(),
                 status.stalenessEvidence(),
                 status.diskSpace(),
-                status.hasUnflushedTokens());
+                status.hasUnflushedTokens(),
+                status.isDiskStalled());
     }
 }

@@ -43,7 +43,7 @@ public abstract class MemberChangeCommand extends AdminCommand {
                 .epoch();
         if (!skipsWait) {
             System.err.println("Committed in epoch " + epoch + ". Interrupting this command stops only the wait.");
-            updateClusterFile(backlogWait.waitForEmptyBacklog(client, epoch));
+            updateClusterFile(backlogWait.waitForEmptyBacklog(client::getStatus, epoch));
         }
         output.printResult(
                 json -> json.addLong("epoch", epoch).addBoolean("is_complete", !skipsWait),

@@ -14,7 +14,9 @@ public final class WaitCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) throws IOException, InterruptedException {
-        ClusterStatus status = backlogWait.waitForEmptyBacklog(client, 0);
+        // The reachable nodes may not have the last acknowledged change yet.
+        long minEpoch = ControllerCalls.fetchLatestTopology(client).getEpoch();
+        ClusterStatus status = backlogWait.waitForEmptyBacklog(client::getStatus, minEpoch);
         updateClusterFile(status);
         long epoch = status.getEpoch();
         output.printResult(

@@ -66,8 +66,8 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Option(
             names = "--zone",
             paramLabel = "Z",
-            description = "Replicas of an arc avoid sharing a zone. Default: ${DEFAULT-VALUE}.")
-    private String zone = "z1";
+            description = "Replicas of an arc avoid sharing a zone. Default: z1 for a new node.")
+    private @Nullable String zone;
 
     @Option(
             names = "--machine",
@@ -136,13 +136,21 @@ public final class NodeRunCommand implements Callable<Integer> {
     private NodeConfiguration createConfiguration() throws IOException {
         String host = Addresses.parseAddress(address).getHostString();
         NodeCredentials credentials = NodeCredentialFiles.loadAndFollow(tlsDirectory, host, tokenOptions);
-        Member member = new Member(nodeId, address, zone, Objects.requireNonNullElse(machine, host), weight, false);
+        Member member = new Member(
+                nodeId,
+                address,
+                Objects.requireNonNullElse(zone, "z1"),
+                Objects.requireNonNullElse(machine, host),
+                weight,
+                false);
         return new NodeConfiguration(
                 member,
                 Addresses.resolveAddress(Objects.requireNonNullElse(listenAddress, address)),
                 dataDirectory,
                 seeds,
                 credentials,
-                MemorySize.requireHeapBytes());
+                MemorySize.requireHeapBytes(),
+                zone != null,
+                machine != null);
     }
 }

@@ -9,7 +9,6 @@ import io.arcstore.model.Member;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerResponse;
-import io.arcstore.protocol.DiskSpace;
 import io.arcstore.server.gateway.json.ResultFields;
 import io.arcstore.server.gateway.json.StatusSummary;
 import java.util.Objects;
@@ -48,8 +47,7 @@ public final class StatusCommand extends ClientCommand {
             lines.add("Upgrading: once every node runs the new release, run 'arcstore cluster finalize-upgrade'");
         }
         for (NodeReport node : status.nodes()) {
-            DiskSpace space = node.status() == null ? null : node.status().diskSpace();
-            if (space != null && space.isFull()) {
+            if (StatusSummary.isDiskFull(node)) {
                 lines.add("Disk full: the arcs of " + node.member().id() + " refuse writes that add data");
             }
         }
@@ -100,7 +98,7 @@ public final class StatusCommand extends ClientCommand {
                     member.address(),
                     member.zone(),
                     member.weight(),
-                    describeState(node),
+                    StatusSummary.describeState(node, status.topology()),
                     node.getEpoch(),
                     StatusSummary.countReplicas(node),
                     StatusSummary.countLeaders(node),
@@ -130,18 +128,5 @@ public final class StatusCommand extends ClientCommand {
                         topology.countArcs(large.root())));
         return (roots.hottest().isEmpty() ? "" : "\n\n" + hottest)
                 + (roots.largest().isEmpty() ? "" : "\n\n" + largest);
-    }
-
-    private static String describeState(NodeReport node) {
-        if (!node.isReachable()) {
-            return "unreachable";
-        }
-        if (StatusSummary.countDamagedReplicas(node) > 0) {
-            return "damaged";
-        }
-        if (node.member().isLeaving()) {
-            return "leaving";
-        }
-        return StatusSummary.countRecoveringReplicas(node) > 0 ? "recovering" : "up";
     }
 }

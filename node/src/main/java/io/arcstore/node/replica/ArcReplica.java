@@ -247,7 +247,7 @@ public final class ArcReplica {
         return new ReplicaStatus(
                 arc,
                 machine == null ? List.of() : machine.getState().lastSplitChildren(),
-                raft.getLeaderId(),
+                raft.hasLiveLeader() ? raft.getLeaderId() : null,
                 raft.isVoter(),
                 installingArc == null ? context.store().getUsage(arcId) : receivedUsage,
                 context.store().isUsageExact(arcId),

@@ -5,8 +5,10 @@ import static io.arcstore.server.monitoring.ProcessMetrics.createGauge;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
+import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.CounterValue;
 import io.arcstore.protocol.DiskSpace;
+import io.arcstore.protocol.NodeReadiness;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -15,19 +17,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the metrics and the readiness of a node from its status. */
 final class NodeMetrics {
     private NodeMetrics() {}
 
-    /** Returns whether the node belongs to a cluster, and votes under a known leader in every arc that it owns. */
+    /** Returns whether the node belongs to a cluster, and votes under a reachable leader in every arc that it owns. */
     static boolean isReady(Response.NodeStatus status, @Nullable Topology topology) {
-        return topology != null
-                && countRecoveringReplicas(status, topology) == 0
-                && countLeaderlessReplicas(status) == 0;
+        return topology != null && NodeReadiness.compute(status, topology).isReady();
     }
 
     static List<MetricSnapshot> collectMetrics(
@@ -55,8 +53,8 @@ final class NodeMetrics {
                 createGauge("epoch", "The placement epoch that the node has seen.", status.epoch()),
                 createGauge(
                         "backlog_records",
-                        "Records that the node has still to copy or clean up.",
-                        status.backlogRecords()),
+                        "The node's part of the migration backlog. The leader of a moving arc counts its records.",
+                        topology == null ? 0 : Backlog.computeNodeShare(topology, status)),
                 createGauge("replicas", "Replicas on the node.", replicas.size()),
                 createGauge("led_arcs", "Arcs that the node leads.", led.size()),
                 createGauge(
@@ -66,8 +64,7 @@ final class NodeMetrics {
                                 .filter(replica -> !replica.liveVoters()
                                         .containsAll(replica.arc().owners()))
                                 .count()),
-                createGauge(
-                        "leaderless_replicas", "Owned replicas that know no leader.", countLeaderlessReplicas(status)),
+                createGauge("disk_stalled", "1 while the disk makes no progress.", status.isDiskStalled() ? 1 : 0),
                 createGauge(
                         "damaged_replicas",
                         "Replicas with unreadable documents.",
@@ -105,31 +102,16 @@ final class NodeMetrics {
                     "draining",
                     "1 while a drain is in force.",
                     topology.getCluster().isDraining() ? 1 : 0));
+            NodeReadiness readiness = NodeReadiness.compute(status, topology);
+            metrics.add(createGauge(
+                    "leaderless_replicas",
+                    "Owned replicas that have no reachable leader.",
+                    readiness.leaderlessReplicaCount()));
             metrics.add(createGauge(
                     "recovering_replicas",
                     "Owned arcs in which the node does not vote.",
-                    countRecoveringReplicas(status, topology)));
+                    readiness.recoveringReplicaCount()));
         }
         return metrics;
-    }
-
-    /** Counts by the topology, because a node with an empty disk has no replicas to report. */
-    private static long countRecoveringReplicas(Response.NodeStatus status, Topology topology) {
-        Set<Long> votingArcIds = status.replicas().stream()
-                .filter(ReplicaStatus::isVoter)
-                .map(replica -> replica.arc().id())
-                .collect(Collectors.toSet());
-        return topology.getPlacements().stream()
-                .filter(row -> row.arc().owners().contains(status.nodeId())
-                        && row.getTargetOwners().contains(status.nodeId()))
-                .filter(row -> !votingArcIds.contains(row.arc().id()))
-                .count();
-    }
-
-    private static long countLeaderlessReplicas(Response.NodeStatus status) {
-        return status.replicas().stream()
-                .filter(replica ->
-                        replica.leader() == null && replica.arc().owners().contains(status.nodeId()))
-                .count();
     }
 }

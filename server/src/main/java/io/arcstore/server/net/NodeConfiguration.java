@@ -13,6 +13,8 @@ import java.util.List;
  * @param member how the node appears in the topology
  * @param seeds addresses through which the node joins a cluster; may be empty
  * @param heapBytes the heap that the node may use, from which {@link io.arcstore.node.port.MemoryBudget} derives its limits
+ * @param isZoneExplicit whether the operator has named the zone, which must then be that of the topology
+ * @param isMachineExplicit the same for the machine
  */
 public record NodeConfiguration(
         Member member,
@@ -20,12 +22,32 @@ public record NodeConfiguration(
         Path dataDirectory,
         List<String> seeds,
         NodeCredentials credentials,
-        long heapBytes) {
+        long heapBytes,
+        boolean isZoneExplicit,
+        boolean isMachineExplicit) {
     public NodeConfiguration {
         ServerTls.requireOffLoopback(listenAddress, credentials.findTls());
     }
 
+    public NodeConfiguration(
+            Member member,
+            InetSocketAddress listenAddress,
+            Path dataDirectory,
+            List<String> seeds,
+            NodeCredentials credentials,
+            long heapBytes) {
+        this(member, listenAddress, dataDirectory, seeds, credentials, heapBytes, true, true);
+    }
+
     public NodeConfiguration withSeeds(List<String> newSeeds) {
-        return new NodeConfiguration(member, listenAddress, dataDirectory, newSeeds, credentials, heapBytes);
+        return new NodeConfiguration(
+                member,
+                listenAddress,
+                dataDirectory,
+                newSeeds,
+                credentials,
+                heapBytes,
+                isZoneExplicit,
+                isMachineExplicit);
     }
 }

@@ -5,7 +5,7 @@ const MAX_HOT_ROWS = 20;
 const MAX_MOVE_ROWS = 200;
 const MAX_DOCUMENT_CHARACTERS = 20000;
 const MIN_ARC_WIDTH = 0.003;
-const STATES_BY_SEVERITY = ['unreachable', 'behind', 'recovering', 'leaving', 'drained', 'up'];
+const STATES_BY_SEVERITY = ['unreachable', 'stalled', 'damaged', 'leaderless', 'behind', 'recovering', 'leaving', 'drained', 'up'];
 const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
 
 const getElement = id => document.getElementById(id);
@@ -88,11 +88,8 @@ function createOwnershipStrip(node) {
 }
 
 function getNodeState(node, status) {
-  if (!node.is_reachable) return 'unreachable';
-  if (node.epoch < status.epoch) return 'behind';
-  if (node.is_leaving) return 'leaving';
-  if (node.recovering_replica_count > 0) return 'recovering';
-  return node.isDrained ? 'drained' : 'up';
+  if (node.is_reachable && node.epoch < status.epoch && node.state !== 'stalled') return 'behind';
+  return node.state === 'up' && node.isDrained ? 'drained' : node.state;
 }
 
 /** Adds rates from two samples. They are NaN in the first sample, and 0 for a counter that is new or was reset. */

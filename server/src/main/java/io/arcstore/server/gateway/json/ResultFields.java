@@ -7,6 +7,7 @@ import io.arcstore.model.Member;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Stripe;
+import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
 import io.arcstore.model.json.JsonWriter;
 import io.arcstore.model.json.JsonWriter.FieldName;
@@ -63,7 +64,8 @@ public final class ResultFields {
                 .addBoolean("is_upgrade_pending", status.isUpgradePending())
                 .addLong("backlog_records", summary.backlog().getTotalRecords())
                 .addStrings("drained_nodes", status.topology().getCluster().drainedNodeIds())
-                .addObjects("nodes", status.nodes(), node -> addNode(writer, node, summary.backlog()))
+                .addObjects(
+                        "nodes", status.nodes(), node -> addNode(writer, node, status.topology(), summary.backlog()))
                 .addObjects(
                         "resume_blockers",
                         summary.resumeBlockers(),
@@ -96,7 +98,7 @@ public final class ResultFields {
                 .addLong("arc_count", status.topology().countArcs(root));
     }
 
-    private static void addNode(JsonWriter writer, NodeReport node, Backlog backlog) {
+    private static void addNode(JsonWriter writer, NodeReport node, Topology topology, Backlog backlog) {
         Member member = node.member();
         Usage usage = node.getUsage();
         writer.addString("id", member.id())
@@ -104,6 +106,8 @@ public final class ResultFields {
                 .addString("zone", member.zone())
                 .addDouble("weight", member.weight())
                 .addString("version", node.getVersion())
+                .addString("state", StatusSummary.describeState(node, topology))
+                .addBoolean("is_disk_full", StatusSummary.isDiskFull(node))
                 .addBoolean("is_reachable", node.isReachable())
                 .addBoolean("is_leaving", member.isLeaving())
                 .addLong("epoch", node.getEpoch())
@@ -112,7 +116,7 @@ public final class ResultFields {
                 .addLong("stored_bytes", usage.byteCount())
                 .addLong("replica_count", StatusSummary.countReplicas(node))
                 .addLong("leader_count", StatusSummary.countLeaders(node))
-                .addLong("recovering_replica_count", StatusSummary.countRecoveringReplicas(node))
+                .addLong("recovering_replica_count", StatusSummary.countRecoveringReplicas(node, topology))
                 .addLong("damaged_replica_count", StatusSummary.countDamagedReplicas(node))
                 .addObject("counters", counters -> node.getCounters().forEach(counters::addLong));
     }

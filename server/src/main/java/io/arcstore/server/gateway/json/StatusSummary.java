@@ -3,8 +3,12 @@ package io.arcstore.server.gateway.json;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.Arc;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.DiskSpace;
+import io.arcstore.protocol.NodeReadiness;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ResumeBlockers;
@@ -51,6 +55,8 @@ public record StatusSummary(
                 .forEach(replica -> awaitedNodes
                         .computeIfAbsent(replica.arc().id(), _ -> new TreeSet<>())
                         .addAll(replica.awaitedNodes()));
+        boolean isControllerAwaitingNodes = awaitedNodes.containsKey(Arc.CONTROLLER_ID);
+        addArcsWithoutMajority(status.topology(), statuses, awaitedNodes);
         Backlog backlog = Backlog.compute(status.topology(), statuses);
         boolean hasController = statuses.stream()
                 .flatMap(node -> node.replicas().stream())
@@ -68,7 +74,7 @@ public record StatusSummary(
                         .sorted()
                         .toList(),
                 status.isDraining() ? ResumeBlockers.findNodeBlockers(status.topology(), statuses, backlog) : List.of(),
-                describeEvidence(statuses, !hasController && !awaitedNodes.containsKey(Arc.CONTROLLER_ID)),
+                describeEvidence(statuses, !hasController && !isControllerAwaitingNodes),
                 streamEvidence(statuses).anyMatch(evidence -> evidence.rivalEpoch() > 0),
                 streamEvidence(statuses).anyMatch(StalenessEvidence::isRivalAnswering));
     }
@@ -83,16 +89,60 @@ public record StatusSummary(
                 .count();
     }
 
-    /** Counts the replicas that do not vote yet: also that of the controller, but none that a move is copying. */
-    public static long countRecoveringReplicas(NodeReport node) {
-        return node.getReplicas().stream()
-                .filter(replica -> !replica.isVoter()
-                        && replica.arc().owners().contains(node.member().id()))
-                .count();
+    public static long countRecoveringReplicas(NodeReport node, Topology topology) {
+        return node.status() == null
+                ? 0
+                : NodeReadiness.compute(node.status(), topology).recoveringReplicaCount();
+    }
+
+    /** Returns the most severe condition of {@code node}. Only a ready node is {@code up}. */
+    public static String describeState(NodeReport node, Topology topology) {
+        if (node.status() == null) {
+            return "unreachable";
+        }
+        NodeReadiness readiness = NodeReadiness.compute(node.status(), topology);
+        if (readiness.isDiskStalled()) {
+            return "stalled";
+        }
+        if (countDamagedReplicas(node) > 0) {
+            return "damaged";
+        }
+        if (node.member().isLeaving()) {
+            return "leaving";
+        }
+        if (readiness.recoveringReplicaCount() > 0) {
+            return "recovering";
+        }
+        return readiness.isReady() ? "up" : "leaderless";
+    }
+
+    public static boolean isDiskFull(NodeReport node) {
+        DiskSpace space = node.status() == null ? null : node.status().diskSpace();
+        return space != null && space.isFull();
     }
 
     public static long countDamagedReplicas(NodeReport node) {
         return node.getReplicas().stream().filter(ReplicaStatus::isDamaged).count();
+    }
+
+    /** No replica reports an arc whose owners are all unreachable or empty. */
+    private static void addArcsWithoutMajority(
+            Topology topology, List<Response.NodeStatus> statuses, Map<Long, Set<String>> awaitedNodes) {
+        Set<String> reachableIds =
+                statuses.stream().map(Response.NodeStatus::nodeId).collect(Collectors.toSet());
+        Set<Long> ledArcIds = statuses.stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> isMajority(replica.liveVoters().size(), replica.arc()))
+                .map(replica -> replica.arc().id())
+                .collect(Collectors.toSet());
+        for (Placement row : topology.getPlacements()) {
+            Set<String> unreachableIds = new TreeSet<>(row.arc().owners());
+            unreachableIds.removeAll(reachableIds);
+            if (isMajority(unreachableIds.size(), row.arc())
+                    && !ledArcIds.contains(row.arc().id())) {
+                awaitedNodes.putIfAbsent(row.arc().id(), unreachableIds);
+            }
+        }
     }
 
     private static List<String> describeEvidence(List<Response.NodeStatus> statuses, boolean isRecoveryPending) {

@@ -1,0 +1,110 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.NodeReport;
+import io.arcstore.protocol.Backlog;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.NodeReadiness;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.server.gateway.json.StatusSummary;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the status, the readiness probe and the metrics show of faults. */
+class StatusTest extends Scenario {
+    @Test
+    void followerOfADeadLeaderIsNotReady() {
+        assertThat(computeReadiness("n3").isReady()).isTrue();
+
+        cluster.getNode("n1").kill();
+        cluster.getNode("n2").kill();
+        cluster.runFor(5 * SECOND);
+
+        assertThat(fetchStatus("n3").replicas()).isNotEmpty().allMatch(replica -> replica.leader() == null);
+        assertThat(computeReadiness("n3").isReady()).isFalse();
+        assertThat(describeState("n3")).isEqualTo("leaderless");
+    }
+
+    @Test
+    void nodeWithAStalledDiskIsNeitherReadyNorUp() {
+        assertThat(describeState("n3")).isEqualTo("up");
+
+        enableUntilHealed(getDisk("n3")::setLogHung);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        cluster.runFor(6 * SECOND);
+
+        assertThat(computeReadiness("n3").isReady()).isFalse();
+        assertThat(describeState("n3")).isEqualTo("stalled");
+    }
+
+    @Test
+    void arcWithoutAnyReachableOwnerIsListedAsWaiting() {
+        OWNERS.forEach(nodeId -> cluster.getNode(nodeId).kill());
+
+        assertThat(StatusSummary.compute(fetchClusterStatus())
+                        .awaitedNodesByArc()
+                        .get(ARC_ID))
+                .containsExactlyElementsOf(OWNERS);
+    }
+
+    @Test
+    void metricsAddUpToTheBacklogOfAMoveThatCopiesNothing() {
+        for (int id = 0; id < 50; id++) {
+            client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue();
+        }
+        holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
+
+        operator.requestMove(ARC_ID, List.of("n1", "n2", "n4")).awaitValue();
+        cluster.runFor(2 * SECOND);
+
+        assertThat(fetchClusterStatus().getBacklogRecords()).isEqualTo(50);
+        assertThat(sumBacklogMetrics())
+                .isBetween(50L, 50L + cluster.getNodeIds().size());
+    }
+
+    @Test
+    void metricsShowARemovalThatCannotProceed() {
+        cluster.getNode("n2").kill();
+        cluster.getNode("n3").kill();
+
+        operator.changeMembers(new ControllerRequest.RemoveNodes(List.of("n3"))).awaitValue();
+        cluster.runFor(30 * SECOND);
+
+        assertThat(sumBacklogMetrics()).isPositive();
+    }
+
+    private long sumBacklogMetrics() {
+        return fetchClusterStatus().getNodeStatuses().stream()
+                .mapToLong(status -> Backlog.computeNodeShare(cluster.getTopology(), status))
+                .sum();
+    }
+
+    private NodeReadiness computeReadiness(String nodeId) {
+        return NodeReadiness.compute(fetchStatus(nodeId), cluster.getTopology());
+    }
+
+    private String describeState(String nodeId) {
+        return StatusSummary.describeState(fetchReport(nodeId), cluster.getTopology());
+    }
+
+    private ClusterStatus fetchClusterStatus() {
+        return new ClusterStatus(
+                cluster.getTopology(),
+                cluster.getNodeIds().stream().map(this::fetchReport).toList());
+    }
+
+    private NodeReport fetchReport(String nodeId) {
+        return new NodeReport(cluster.getTopology().getMember(nodeId), fetchStatus(nodeId));
+    }
+
+    private Response.NodeStatus fetchStatus(String nodeId) {
+        return operator.callNode(nodeId, new Request.GetNodeStatus()).awaitValue() instanceof Response.NodeStatus status
+                ? status
+                : null;
+    }
+}
