@@ -29,6 +29,11 @@ The entry precedes the recovered membership, so no later leader serves without i
 A locked partition requests an empty transaction (`LockResolver`), and a prepare aborts a prepared transaction with a lower number. That is safe without any loss, because
 a coordinator runs one at a time. It covers a rewound coordinator and a rewound partition alike. An override first saves the mutations of open transactions.
 
+## Twins
+
+- A controller that had lost entries used their epochs again, while arcs held fences and splits of them (seeds 433, 511, 1255 and 1301 with `--accept-loss`). It now skips a million.
+- A client kept the low watermark of the lost log, so a retry could miss the eviction of its result. Each successful write now sets it.
+
 ## Wrong guesses
 
 - That only double faults log the entry. Seed 17 logged it without any loss, and `WriteMonitor` caught the version that changed behind a fence.
@@ -48,4 +53,6 @@ Earlier releases cannot apply the entry. Before the finalization of an upgrade, 
 `--accept-log-loss` therefore asks for the finalization whenever that is possible. With a lost node or without a controller it is not, and batches and seals are unprotected as before:
 `partitionsAcceptBatchesOfACoordinatorThatWasRewoundBeforeTheFinalization`.
 
-A batch that other partitions had already applied stays applied there. Only its part in the rewound arc is lost, and saved if it is readable.
+A batch that other partitions had already applied stays applied there. Only its part in the rewound arc is lost, and saved if that arc's log has it.
+The applied entries of the coordinator arc can hold a copy too, which is not saved: an intact node cannot know that it is needed before its next checkpoint deletes it
+(`partOfABatchThatOnlyTheLogOfItsCoordinatorHoldsIsSaved`, seed 651).

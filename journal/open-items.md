@@ -2,14 +2,6 @@
 
 Known misses and findings that nobody has fixed. [Performance](../docs/performance.md) has the current figures.
 
-## Failing seeds
-
-Three of the seeds 1 to 100,000 fail on fe5d32f. All three pass on 002b11d, where the client's retries have another timing.
-
-- **56836, a possible loss:** `n5 has lost the acknowledged entry 26 of arc 4; its log ends at 0`. The leader still has the entry, and n5 got no snapshot.
-  n5 was damaged, and killed before it had stored the split that created arc 4. The parent arc was moving off n5. Probably n5 destroyed the parent before it had replayed the split, so that `ReplicaLifecycle` emptied the child's log.
-- 17201 and 54350: an arc keeps an open transaction after the faults have ended. In 17201 a participant has no leader, and two of its three replicas have no state. 54350 is not examined.
-
 ## After an accepted loss
 
 If all owners crash and lose a document beyond parity, `scrub --accept-loss` cannot decide a write that read it and whose outcome is in no log ([logged-outcomes.md](logged-outcomes.md)). It saves and reports that write, and does not apply it.
@@ -40,10 +32,6 @@ Such a write can have been acknowledged in two cases: around the finalization of
 ## Recovery
 
 - An export to standard output that fails with `DATA_DAMAGED` ends in a truncated line.
-- A snapshot deletes a replica's old documents about 2 s before the new ones are durable. The sender still has them.
-- `cluster recover` ignores a node's refusal to save its documents.
-- After log damage beyond parity and a checkpoint, a child arc that is created again, and then crashes before its creation is durable, forgets its parent's unbounded loss.
-  If no current copy survives, that loss would go unreported.
 - A reported loss stays in effect until the next repair pass, about 1.3 s, even if an owner has become intact.
 - On a disk that another program fills, many writers or large batches can still wait for a flush, and end with an unknown outcome ([disk-space.md](disk-space.md)).
 - With one of three nodes paused, `cluster scrub` took 432 s to report that it could verify nothing.

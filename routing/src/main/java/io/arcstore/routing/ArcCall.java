@@ -140,6 +140,8 @@ abstract class ArcCall extends Call {
                     tentative.result().appliedIndex(),
                     nowNanos);
         } else if (response instanceof Response.WriteResult result) {
+            // It may be lower, after the arc has lost entries. A watermark above the log would hide an eviction.
+            route.lowWatermark = result.appliedIndex();
             learnProgress(attempt, route, result.topologyEpoch(), result.appliedIndex(), nowNanos);
         }
         selection.onResult(attempt, response, route, nowNanos);

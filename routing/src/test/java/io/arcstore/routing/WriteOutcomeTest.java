@@ -51,6 +51,17 @@ class WriteOutcomeTest {
     }
 
     @Test
+    void lowWatermarkFollowsAnArcThatHasLostEntries() {
+        raiseLowWatermark(1000);
+        fixture.startWrite(PUT);
+        fixture.sendResponse(fixture.takeRequest("n1"), new Response.WriteResult(1, 5, 41));
+
+        fixture.startWrite(PUT);
+
+        assertThat(fixture.takeRequest("n1").asWrite().lowWatermark()).isEqualTo(5);
+    }
+
+    @Test
     void retryKeepsTheRequestIdAndTheLowWatermark() {
         raiseLowWatermark(10);
         fixture.startWrite(PUT);

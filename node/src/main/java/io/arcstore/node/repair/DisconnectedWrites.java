@@ -5,10 +5,12 @@ import io.arcstore.node.lifecycle.DurableReplica;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
+import io.arcstore.raft.RaftLog;
 import io.arcstore.storage.api.SavedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -92,12 +94,25 @@ final class DisconnectedWrites {
             if (machine == null) {
                 saveSlices(durable.getId().arcId(), durable.listReadableSlices());
             } else {
-                List<Mutation> mutations = new ArrayList<>();
-                UnappliedWrites.forEachOpenWrite(machine, mutations::addAll);
+
                 new MutationSaver(files, durable.getId().arcId(), scheduler.getWallClockMillis(), /* isPending= */ true)
-                        .saveEarlierMutations(mutations);
+                        .saveEarlierMutations(listUnfinishedMutations(machine, durable.getLog()));
             }
         }
+    }
+
+    /** An unapplied entry can open a transaction too, whose end is lost. */
+    private static List<Mutation> listUnfinishedMutations(ArcStateMachine machine, RaftLog log) {
+        List<Mutation> mutations = new ArrayList<>();
+        UnappliedWrites.forEachOpenWrite(machine, mutations::addAll);
+        for (long index = machine.getAppliedIndex() + 1; index <= log.getLastIndex(); index++) {
+            byte[] encoded = log.getEntry(index).command();
+            Command command = encoded.length == 0 ? null : Command.CODEC.decode(encoded);
+            if (command instanceof Command.BeginTransaction || command instanceof Command.PrepareTransaction) {
+                UnappliedWrites.listWrites(command).forEach(mutations::addAll);
+            }
+        }
+        return mutations;
     }
 
     private void saveSlices(long arcId, List<Supplier<LogSlice>> slices) throws IOException {

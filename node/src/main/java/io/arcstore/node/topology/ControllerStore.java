@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerStore {
     private static final Position HEADER_POSITION = createPosition(-1);
 
+    /** Exceeds the number of epochs that a damaged log can lose. Arcs and clients may still hold those. */
+    private static final long LOST_EPOCH_GAP = 1_000_000;
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final TopologyService topologyService;
@@ -156,14 +159,15 @@ public final class ControllerStore {
                 raftTerm,
                 context.scheduler().getWallClockMillis(),
                 guard.isOverridden());
+        long nextEpoch = recovery.epoch() + (recovery.isForced() && replicas.isLogLossAccepted() ? LOST_EPOCH_GAP : 0);
         TopologyDelta delta = new TopologyDelta(
                 current.getClusterId(),
                 current.getEpoch(),
-                recovery.epoch(),
+                nextEpoch,
                 current.getCluster().withRecovery(recovery),
                 List.of());
-        if (storedEpoch < lastEpoch && replica.getRaft().canPropose()) {
-            replica.propose(Entry.ALL_KEYS, new Command.AdvanceVersion(Arc.CONTROLLER_EXTENT, lastEpoch), _ -> {});
+        if (storedEpoch < nextEpoch - 1 && replica.getRaft().canPropose()) {
+            replica.propose(Entry.ALL_KEYS, new Command.AdvanceVersion(Arc.CONTROLLER_EXTENT, nextEpoch - 1), _ -> {});
         }
         Topology next = current.apply(delta);
         proposeEpoch(delta, createMutations(next, next.getDeltaSince(storedEpoch)), isCommitted -> {

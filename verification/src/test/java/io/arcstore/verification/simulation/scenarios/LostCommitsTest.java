@@ -119,10 +119,24 @@ class LostCommitsTest extends OutcomeScenario {
         awaitHeldMessage(finishes);
         loseEntries(OTHER_NODES, finishes::release);
         acceptLogLoss();
+        assertThat(listSavedValues("n4")).containsExactly(createValue(1));
 
         putValue(PROFILE, 2);
 
         assertThat(client.awaitJson(PROFILE)).isEqualTo(createValue(2));
+    }
+
+    @Test
+    @ExpectedFailure("the saved values")
+    void partOfABatchThatOnlyTheLogOfItsCoordinatorHoldsIsSaved() {
+        moveArc(splitBefore(PROFILE), OTHER_NODES);
+        loseEntries(OTHER_NODES, () -> writeBatch(1).awaitValue());
+        acceptLogLoss();
+        putValue(PROFILE, 2);
+
+        assertThat(cluster.getNodeIds().stream().flatMap(nodeId -> listSavedValues(nodeId).stream()))
+                .as("the saved values")
+                .contains(createValue(1));
     }
 
     @Test
@@ -235,6 +249,20 @@ class LostCommitsTest extends OutcomeScenario {
 
         assertThat(inspector.findLeader(Arc.CONTROLLER_ID)).isNotNull();
         splitBefore(ORDERS);
+    }
+
+    @Test
+    void lostEpochIsNotUsedAgain() {
+        AtomicLong lostEpoch = new AtomicLong();
+        loseEntries(cluster.getNodeIds(), () -> {
+            operator.awaitDrain(List.of("n1"));
+            operator.awaitResume();
+            lostEpoch.set(cluster.getTopology().getEpoch());
+        });
+        overrideOnRunningNodes(new Request.DeclareNodesLost(List.of(), true));
+        cluster.runFor(10 * SECOND);
+
+        assertThat(inspector.findTopology("n1").getEpoch()).isGreaterThan(lostEpoch.get());
     }
 
     @Test
