@@ -124,7 +124,9 @@ final class Bootstrap {
             Arc arc = placement.arc();
             if (arc.owners().contains(context.nodeId())) {
                 ArcStateMachine machine = new ArcStateMachine(
-                        context, ArcState.createInitial(arc), context.store().createKeyspace(arc));
+                        context,
+                        ArcState.createInitial(arc, whole.clusterId()),
+                        context.store().createKeyspace(arc));
                 machine.register(Usage.ZERO);
                 if (arc.id() == Arc.CONTROLLER_ID) {
                     ControllerStore.createInitialDocuments(Topology.create(whole))

@@ -126,7 +126,11 @@ final class ArcRecreator {
         Arc arc = getArc(request);
         boolean isController = arc.id() == Arc.CONTROLLER_ID;
         RetainedRange range = isController ? null : replicas.getRetainedRanges().findRange(arc.extent());
-        long lastVersion = isController ? context.topology().get().getEpoch() : range == null ? 1 : range.lastVersion();
+        long lastVersion = isController
+                ? context.topology().get().getEpoch()
+                : range == null
+                        ? ArcState.getInitialVersion(context.topology().get().getClusterId())
+                        : range.lastVersion();
         LOGGER.warn(
                 "No surviving owner has arc {}. It is created again {}.",
                 arc.id(),

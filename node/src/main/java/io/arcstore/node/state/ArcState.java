@@ -1,11 +1,14 @@
 package io.arcstore.node.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.arcstore.model.Arc;
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftLog;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of an {@link ArcStateMachine}, without its documents and deduplication entries. */
@@ -22,9 +25,18 @@ public record ArcState(
         @OptionalField(1) @Since(5) OutcomeTracker.@Nullable State outcomes,
         @OptionalField(7) @Since(6) List<Long> keyTickIndexes,
         @OptionalField(13) @Since(6) long pendingVersionGap) {
+    /** Versions below twice this take 6 bytes in a compressed value. */
+    private static final long MIN_INITIAL_VERSION = 1L << 41;
+
+    /** Returns the version at which data arcs start. {@code clusterId} is random, so versions of other clusters do not match. */
+    public static long getInitialVersion(String clusterId) {
+        long hash = UUID.nameUUIDFromBytes(clusterId.getBytes(UTF_8)).getLeastSignificantBits();
+        return MIN_INITIAL_VERSION + Math.floorMod(hash, MIN_INITIAL_VERSION);
+    }
+
     /** Returns the state of an arc that is created with the cluster. */
-    public static ArcState createInitial(Arc arc) {
-        return createWithoutEntries(arc, 1, 1);
+    public static ArcState createInitial(Arc arc, String clusterId) {
+        return createWithoutEntries(arc, 1, arc.id() == Arc.CONTROLLER_ID ? 1 : getInitialVersion(clusterId));
     }
 
     /** Returns the state of an arc that is created again, because no owner has one. */

@@ -81,7 +81,7 @@ class ResultSharingTest {
         DeduplicationTable loaded = copyTable(source);
         Arc arc = Arc.createInitial(1, Arc.CONTROLLER_EXTENT, List.of("n1"))
                 .createChildArc(2, Arc.CONTROLLER_EXTENT, splitIndex, 2);
-        new ResultMemory(others).admitTable(loaded, ArcState.createInitial(arc), maxHeapBytes, longCount -> {
+        new ResultMemory(others).admitTable(loaded, ArcState.createInitial(arc, "cluster"), maxHeapBytes, longCount -> {
             spilledLongCount += longCount;
             return LongBuffer.allocate(longCount);
         });
