@@ -82,15 +82,15 @@ class HttpMemoryTest {
 
     @Test
     void slowReaderKeepsItsResponseWhileAnotherReadWaits() throws Exception {
-        fixture = new GatewayFixture(Duration.ofSeconds(20), 1 << 20);
+        fixture = new GatewayFixture(Duration.ofSeconds(40), 1 << 20);
         fixture.documentText = "1".repeat(16 << 20);
         Socket reader = openSocket(formatHead("GET " + PATH, "Connection: close"));
         int byteCount = reader.getInputStream().readNBytes(1).length;
         openSocket(formatHead("GET " + PATH));
 
-        // 80 KB/s, for more than two checks of the progress.
-        for (int index = 0; index < 100; index++) {
-            byteCount += reader.getInputStream().readNBytes(4096).length;
+        // 40 KB/s, for more than two checks of the progress.
+        for (int index = 0; index < 200; index++) {
+            byteCount += reader.getInputStream().readNBytes(2048).length;
             Thread.sleep(50);
         }
 
