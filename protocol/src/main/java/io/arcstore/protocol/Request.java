@@ -128,20 +128,7 @@ public sealed interface Request
                 boolean isCrossArc,
                 Position root,
                 List<Mutation> mutations) {
-            this(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations, null);
-        }
-
-        public Write(
-                long arcId,
-                long arcEpoch,
-                RequestId id,
-                long lowWatermark,
-                boolean isRetry,
-                boolean isCrossArc,
-                Position root,
-                List<Mutation> mutations,
-                @Nullable CallTiming timing) {
-            this(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations, timing, NO_DEADLINE);
+            this(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations, null, NO_DEADLINE);
         }
 
         public Write withDeadline(long newDeadlineMillis) {

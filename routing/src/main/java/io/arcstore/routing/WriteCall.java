@@ -79,7 +79,8 @@ final class WriteCall extends ArcCall {
                 isCrossArc,
                 plan.root(),
                 plan.mutations(),
-                createTiming());
+                createTiming(),
+                Request.Write.NO_DEADLINE);
     }
 
     /** Reserves the last third of the timeout for the refusals of all attempts, unless no refusal can settle the outcome. */

@@ -17,7 +17,16 @@ class ConnectionVersionTest {
     @CsvSource({"4, INVALID_REQUEST", "5, UNAVAILABLE", "6, UNAVAILABLE"})
     void newerRequestIsRetriableDuringAFinalization(int requiredVersion, ErrorCode expectedCode) {
         Request write = new Request.Write(
-                1, 1, new RequestId(1, 1), 0, false, false, Position.MIN, List.of(), new CallTiming(1, 1));
+                1,
+                1,
+                new RequestId(1, 1),
+                0,
+                false,
+                false,
+                Position.MIN,
+                List.of(),
+                new CallTiming(1, 1),
+                Request.Write.NO_DEADLINE);
 
         assertThatThrownBy(() -> ConnectionVersion.requireEnabled(write, new ClusterVersion(4, requiredVersion)))
                 .hasFieldOrPropertyWithValue("code", expectedCode);

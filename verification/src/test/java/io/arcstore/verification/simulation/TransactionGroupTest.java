@@ -171,7 +171,8 @@ class TransactionGroupTest {
                         true,
                         deletion.position(),
                         List.of(deletion),
-                        sequence == 19 ? new CallTiming(1000, 4000) : null))
+                        sequence == 19 ? new CallTiming(1000, 4000) : null,
+                        Request.Write.NO_DEADLINE))
                 .map(write -> cluster.getOperator().callNode(findLeader(cluster, SELLER), write))
                 .toList()
                 .stream()
