@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.arcstore.storage.common.DurableFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -38,7 +37,7 @@ public record BallastFile(Path path) {
 
     /** Returns whether a new file of {@code byteCount} fits into {@code dataDirectory}. */
     static boolean canAllocate(Path dataDirectory, long byteCount) throws IOException {
-        BallastFile probe = new BallastFile(dataDirectory.resolve(NAME + DurableFiles.TEMPORARY_SUFFIX));
+        BallastFile probe = new BallastFile(dataDirectory.resolve(NAME + ".tmp"));
         try {
             probe.resizeTo(byteCount);
             return probe.getByteCount() == byteCount;

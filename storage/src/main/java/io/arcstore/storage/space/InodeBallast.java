@@ -1,10 +1,11 @@
 package io.arcstore.storage.space;
 
-import io.arcstore.storage.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Empty files that keep inodes from other programs, as the {@link BallastFile} keeps blocks. */
 record InodeBallast(Path directory) {
@@ -60,6 +61,10 @@ record InodeBallast(Path directory) {
     }
 
     private List<Path> listFiles() throws IOException {
-        return DurableFiles.listFiles(directory, "*");
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        }
     }
 }
