@@ -1,0 +1,11 @@
+# The backlog metric missed most of a migration
+
+**Found by** an independent tester: `arcstore_backlog_records` was 43 while `status` showed 44,220, and 0 during a blocked removal, so its alert stayed silent.
+
+**Cause.** The metric counted only the replicas that a node already had, and ignored the topology.
+
+**Fix.** `Backlog.computeNodeShare` runs the calculation of `status` on the node's own report. A receiver cannot know the sizes of the arcs that it has not started, so their leaders count them.
+The sum was then 44,713 against 44,198. Asking the peers at each scrape would match node by node, but make the metrics depend on the nodes whose failure they should show.
+The alert now follows the sum, and fires when that does not decrease: writes to a blocked arc change it too.
+
+**Tests.** `StatusTest.metricsAddUpToTheBacklogOfAMoveThatCopiesNothing` and `metricsShowARemovalThatCannotProceed`.

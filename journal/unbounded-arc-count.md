@@ -1,0 +1,23 @@
+# A small arc size ended every node
+
+**Found by** an independent tester. After `cluster set --max-arc-bytes 1024`, three nodes with 30 MB of documents and `--memory 512m` ran out of heap, and again after restarts.
+
+**Cause.** Nothing bounded the number of arcs. Two rounds of 16-way splits turned 60 arcs into 15,360, with a third to follow. A heap histogram showed 148 MB for
+15,360 replicas, almost 10 KB each, of a heap of 216 MiB. Arcs never merge.
+
+**Fix.** `ArcLimit` derives the limit from the node with the largest share, so weights, zones and the factor count.
+
+- `TopologyDraft.requestSplit`, through which every split passes, drops one that would exceed 1,000 replicas on that node. Pending splits count.
+- The planner requests only what fits. Otherwise its plan would never be empty, and no change of the members would complete.
+- The effective arc size grows with the data, so that splits by size take about half of the limit at most. A bare cap would let one wrong setting use up the room for hot roots for good.
+- `split` is refused near the limit. A removal, weight or factor that would take a node beyond 3,000 replicas is refused. A cluster that is already beyond that can still replace nodes.
+
+A higher minimum for the setting was rejected: any fixed size is too small for enough data.
+
+**Twins.** A join with `--weight 0.001`, which the manual recommends for a replacement, took 60 arcs to 180, because the planner narrowed the arcs for the lightest node.
+It now ignores nodes below 1% of the mean weight. The migration rate and the rebuild delay were read for overflows at `Long.MAX_VALUE`: they are computed as doubles or saturate.
+The counts of `split`, the factor and the weights already had limits.
+
+**Tests.** `ArcLimitTest`; all six cases failed before.
+
+**Cost.** Beyond about 250 GiB of JSON on one node, arcs are larger than 1 GiB.
