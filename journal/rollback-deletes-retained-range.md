@@ -9,4 +9,5 @@ So while a rollback to 0.2.0 is possible, `RollbackCopies` copies each retained 
 
 Test: `LostCommitsTest.retainedRangeThatARollbackDeletesIsSavedByAnOverride`. Cost: one uncompressed copy of each such range, only before the finalization of an upgrade from 0.2.0.
 
-The copy starts within a second after the range is retained. A node that is stopped during it, and then rolled back, keeps only the part that was written.
+The copy starts within a second after the range is retained. A node that is rolled back before it is complete, or whose disk is full, keeps only the part that was written
+(`retainedRangeSurvivesARollbackBeforeItsCopyIsComplete`).

@@ -55,9 +55,11 @@ class RecoverCommandIT {
     @Test
     void oneCommandAcceptsTheLostEpochOfTheController() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 1)) {
-            cluster.run("token", "create", "lost-token", "--role=read").requireSuccess();
+            cluster.run("cluster", "set", "--migration-bytes-per-second=1000000")
+                    .requireSuccess();
             cluster.signalNode("n1", "KILL");
-            RecoveryFixture.eraseLogAndRestart(cluster, "lost-token", Integer.MAX_VALUE);
+            // Only the entries of the controller hold the address of a member.
+            RecoveryFixture.eraseLogAndRestart(cluster, cluster.getNode("n1").address(), Integer.MAX_VALUE);
 
             cluster.run("cluster", "recover", "--accept-log-loss").requireSuccess();
 

@@ -277,9 +277,20 @@ class LostCommitsTest extends OutcomeScenario {
         putValue(PROFILE, 2);
     }
 
-    /** The script deletes the documents as release 0.2.0 does at its start. */
     @Test
     void retainedRangeThatARollbackDeletesIsSavedByAnOverride() {
+        assertRangeIsSavedAfterRollback(true);
+    }
+
+    @Test
+    @ExpectedFailure("the saved values")
+    void retainedRangeSurvivesARollbackBeforeItsCopyIsComplete() {
+        assertRangeIsSavedAfterRollback(false);
+    }
+
+    /** The script deletes the documents as release 0.2.0 does at its start. */
+    private void assertRangeIsSavedAfterRollback(boolean isCopyComplete) {
+        cluster.getNode("n3").getSavedFiles().setFailing(!isCopyComplete);
         MessageHold childChunks = holdMessages(envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk
                 && (chunk.arcId() != ARC_ID || !envelope.receiverId().equals("n3")));
         flushStores();
@@ -297,12 +308,13 @@ class LostCommitsTest extends OutcomeScenario {
                 .getStore()
                 .write(List.of(new StoreOperation.DeleteDocument(-1, 0, inspector.getPosition(PROFILE))), () -> {});
         restartThirdOwnerAfterFlush();
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
         callNode("n3", new Request.DeclareNodesLost(List.of(), true));
-
-        assertThat(listSavedValues("n3")).containsExactly(OLD_VALUE);
         storeVersionOnOwners(cluster.getTopology().getCluster().getVersion());
         restartThirdOwnerAfterFlush();
         childChunks.stopCapturing();
+
+        assertThat(listSavedValues("n3")).as("the saved values").containsExactly(OLD_VALUE);
     }
 
     private void restartThirdOwnerAfterFlush() {
