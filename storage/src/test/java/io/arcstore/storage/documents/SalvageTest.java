@@ -169,11 +169,7 @@ class SalvageTest {
 
     @Test
     void documentsOfOtherTablesStayReadableUnderTheMarks() throws IOException {
-        store.writeChanges(IntStream.concat(IntStream.of(0), IntStream.range(DOCUMENT_COUNT, DOCUMENT_COUNT + 99))
-                .mapToObj(child -> store.createPut(0, encodeChild(0, child), 40))
-                .toList());
-        store.flushStore();
-        TableFile newTable = store.listTables(false).getLast();
+        TableFile newTable = writeEnclosingTable();
         store.restartStore();
         store.emptySidecar(newTable.path());
         TestFiles.flipBit(newTable.path(), 10, 0);
@@ -189,11 +185,7 @@ class SalvageTest {
     /** The filter of the missing table has false positives, whose documents are marked although an intact block has them. */
     @Test
     void intactBlocksOfARemovedTableStayReadableUnderTheMarksOfAnother() throws IOException {
-        store.writeChanges(IntStream.concat(IntStream.of(0), IntStream.range(DOCUMENT_COUNT, DOCUMENT_COUNT + 99))
-                .mapToObj(child -> store.createPut(0, encodeChild(0, child), 40))
-                .toList());
-        store.flushStore();
-        TableFile newTable = store.listTables(false).getLast();
+        TableFile newTable = writeEnclosingTable();
         store.close();
         store.emptySidecar(newTable.path());
         Files.delete(newTable.path());
@@ -411,6 +403,15 @@ class SalvageTest {
         assertThat(store.verifyFiles()).isZero();
 
         assertThat(slowResults).isEmpty();
+    }
+
+    /** Writes a table of one block, which spans all keys of the base table. */
+    private TableFile writeEnclosingTable() {
+        store.writeChanges(IntStream.concat(IntStream.of(0), IntStream.range(DOCUMENT_COUNT, DOCUMENT_COUNT + 99))
+                .mapToObj(child -> store.createPut(0, encodeChild(0, child), 40))
+                .toList());
+        store.flushStore();
+        return store.listTables(false).getLast();
     }
 
     private Path getCopy(TableFile table) {

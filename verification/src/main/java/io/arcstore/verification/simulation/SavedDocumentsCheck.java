@@ -2,6 +2,7 @@ package io.arcstore.verification.simulation;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
@@ -35,8 +36,7 @@ final class SavedDocumentsCheck {
     void observeMessage(Envelope envelope) {
         if (envelope.message() instanceof PeerMessage.Call call
                 && call.request() instanceof RepairRequest.SaveIntervals request) {
-            for (String nodeId :
-                    cluster.getTopology().getPlacement(request.arcId()).arc().owners()) {
+            for (String nodeId : listOwners(request.arcId())) {
                 // The request fails then, and the salvage empties nothing.
                 if (!cluster.getNode(nodeId).isRunning()) {
                     continue;
@@ -57,6 +57,16 @@ final class SavedDocumentsCheck {
             }
         }
         cluster.getEnvironment().coverage().add("saved_copies_checked", readableCopies.size());
+    }
+
+    /** The topology can lack an arc that a split has just created. */
+    private List<String> listOwners(long arcId) {
+        Placement placement = cluster.getTopology().findPlacement(arcId);
+        return placement != null
+                ? placement.arc().owners()
+                : cluster.getNodeIds().stream()
+                        .filter(nodeId -> cluster.getInspector().findReplica(nodeId, arcId) != null)
+                        .toList();
     }
 
     private void addCopies(SimulatedNode node, int keyPrefix, Interval interval) {

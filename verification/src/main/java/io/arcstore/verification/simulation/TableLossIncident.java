@@ -2,9 +2,11 @@ package io.arcstore.verification.simulation;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
+import io.arcstore.model.Coordinate;
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
+import io.arcstore.model.RootDepths;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
@@ -13,18 +15,23 @@ import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.Operation;
+import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import io.arcstore.verification.simulation.environment.RandomSource;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Damages documents of one root on every node, after a crash of some. Only documents in intervals that the salvage reports may vanish. */
+/** Damages recently written documents on every node, after a crash of some. Only documents in intervals that the salvage reports may vanish. */
 final class TableLossIncident implements LossIncident {
+    private static final int RECENT_MUTATION_COUNT = 3;
+    private static final int MAX_RETAINED_LOG_BYTES = 1 << 18;
     private static final Request SALVAGE = new ScrubRequest.RepairDamage(/* acceptsLoss= */ true);
 
     private final SimulatedCluster cluster;
@@ -44,16 +51,26 @@ final class TableLossIncident implements LossIncident {
     @Override
     public void injectDamage() {
         double crashProbability = random.drawElement(List.of(0.0, 0.5, 1.0));
-        String root = random.drawElement(data.getRoots());
-        Interval sharedInterval = drawInterval(root);
+        String readCoordinate = drawRecentCoordinate(write -> write.mutations().stream()
+                .filter(mutation -> write.mutations().size() > 1
+                        && (mutation.kind() == Mutation.Kind.PATCH
+                                || mutation.ifAbsent()
+                                || mutation.ifVersion() != 0)));
+        Interval sharedInterval = drawInterval(readCoordinate);
         double sharedProbability = random.drawElement(List.of(0.3, 1.0));
-        for (SimulatedNode node : cluster.getNodes()) {
+        List<SimulatedNode> damagedNodes = new ArrayList<>(cluster.getNodes());
+        if (random.drawChance(0.4)) {
+            damagedNodes.remove(leaveOwnerBehind(readCoordinate));
+        }
+        for (SimulatedNode node : damagedNodes) {
             if (random.drawChance(crashProbability)) {
                 random.drawElement(List.<Runnable>of(node::kill, node::cutPower))
                         .run();
                 node.start();
             }
-            Interval interval = random.drawChance(sharedProbability) ? sharedInterval : drawInterval(root);
+            Interval interval = random.drawChance(sharedProbability)
+                    ? sharedInterval
+                    : drawInterval(drawRecentCoordinate(write -> write.mutations().stream()));
             damagedIntervals.add(interval);
             cluster.getEnvironment().trace().recordEvent("FAULT", node.getId() + " damage " + interval);
             cluster.getTopology().getPlacements().stream()
@@ -156,10 +173,39 @@ final class TableLossIncident implements LossIncident {
                         cluster.getOperator().callNode(nodeId, request).awaitCompletion());
     }
 
+    /** An intact owner that is behind the retained log has documents that a salvage can only save. */
+    private SimulatedNode leaveOwnerBehind(String coordinate) {
+        String nodeId =
+                random.drawElement(cluster.getInspector().getArc(coordinate).owners());
+        Runnable reconnect = cluster.isolateNodes(nodeId);
+        SimulatedClient client = cluster.createClient();
+        client.setPadding(() -> MAX_RETAINED_LOG_BYTES);
+        client.write(List.of(Mutation.put(coordinate, "{}").withIfVersion(Long.MAX_VALUE)))
+                .awaitCompletion();
+        cluster.runFor(2 * SECOND);
+        reconnect.run();
+        return cluster.getNode(nodeId);
+    }
+
+    /** Damage elsewhere would rarely meet an entry that a crashed node replays. */
+    private String drawRecentCoordinate(Function<Operation.Write, Stream<Mutation>> selector) {
+        List<Mutation> mutations = cluster.getHistory().getOperations().reversed().stream()
+                .flatMap(operation ->
+                        operation instanceof Operation.Write write && write.outcome() == Operation.Outcome.APPLIED
+                                ? selector.apply(write)
+                                : Stream.empty())
+                .limit(RECENT_MUTATION_COUNT)
+                .toList();
+        return mutations.isEmpty()
+                ? random.drawElement(data.getRoots())
+                : random.drawElement(mutations).coordinate();
+    }
+
     /** Under load it holds one document, because many deletes with unknown outcomes exceed the search of the history check. */
-    private Interval drawInterval(String root) {
-        List<Position> ends = Stream.generate(() -> cluster.getInspector().getPosition(data.drawCoordinate(root)))
-                .limit(allowsLoad ? 1 : 2)
+    private Interval drawInterval(String coordinate) {
+        String root = RootDepths.DEFAULT.getRoot(Coordinate.parse(coordinate)).toString();
+        List<Position> ends = Stream.of(coordinate, allowsLoad ? coordinate : data.drawCoordinate(root))
+                .map(cluster.getInspector()::getPosition)
                 .sorted()
                 .toList();
         return new Interval(ends.getFirst(), ends.getLast().getSuccessor());
