@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,10 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRegistry.class);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Thousands of simultaneous elections would delay the heartbeats beyond their timeout, and so start again forever. */
+    private static final int MAX_REPLICAS_PER_TICK = 256;
+
     private static final long LOST_NODES_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final NodeContext context;
@@ -57,7 +62,7 @@ public final class ReplicaRegistry {
     private final RetainedRanges retainedRanges;
     private final DeferredTask tickTask;
     private final WriteBudgets writeBudgets;
-    private List<ArcReplica> tickingReplicas = new ArrayList<>();
+    private final Queue<ArcReplica> tickingReplicas = new ArrayDeque<>();
     private List<String> lostNodes = List.of();
     private boolean isLogLossAccepted;
     private boolean isRollbackAccepted;
@@ -415,13 +420,15 @@ public final class ReplicaRegistry {
     }
 
     private void tick() {
-        List<ArcReplica> ticked = tickingReplicas;
-        tickingReplicas = new ArrayList<>();
-        for (ArcReplica replica : ticked) {
+        for (int count = Math.min(tickingReplicas.size(), MAX_REPLICAS_PER_TICK); count > 0; count--) {
+            ArcReplica replica = tickingReplicas.remove();
             replica.isTicking = false;
             if (!replica.isClosed() && replica.tick()) {
                 startTicking(replica);
             }
+        }
+        if (!tickingReplicas.isEmpty()) {
+            tickTask.request();
         }
     }
 

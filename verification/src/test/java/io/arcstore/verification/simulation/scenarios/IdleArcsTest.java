@@ -4,7 +4,13 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class IdleArcsTest extends Scenario {
@@ -33,5 +39,29 @@ class IdleArcsTest extends Scenario {
         messageCount = 0;
         cluster.runFor(3 * SECOND);
         assertThat(messageCount).isZero();
+    }
+
+    @Test
+    void aNodeSpreadsItsElectionsOverSeveralTicks() {
+        Map<String, Set<Long>> campaigningArcIds = new HashMap<>();
+        cluster.getNetwork().addObserver(envelope -> {
+            if (envelope.message() instanceof PeerMessage.Consensus consensus
+                    && consensus.message() instanceof RaftMessage.VoteRequest request
+                    && request.isPreVote()) {
+                campaigningArcIds
+                        .computeIfAbsent(envelope.senderId(), _ -> new HashSet<>())
+                        .add(consensus.arcId());
+            }
+        });
+        IntSummaryStatistics electionCounts = new IntSummaryStatistics();
+
+        cluster.getNode("n1").kill();
+        for (int step = 0; step < 400; step++) {
+            cluster.runFor(SECOND / 200);
+            campaigningArcIds.values().forEach(arcIds -> electionCounts.accept(arcIds.size()));
+            campaigningArcIds.clear();
+        }
+
+        assertThat(electionCounts.getMax()).isBetween(1, 256);
     }
 }
