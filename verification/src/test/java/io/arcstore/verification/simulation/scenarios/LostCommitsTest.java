@@ -193,12 +193,7 @@ class LostCommitsTest extends OutcomeScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void survivorThatHasMissedASplitServesBothArcs(boolean hasParentSnapshot) {
-        MessageHold childChunks = holdMessages(envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk
-                && (chunk.arcId() != ARC_ID || !envelope.receiverId().equals("n3")));
-        flushStores();
-        cluster.getNode("n3").kill();
-        exceedRetainedLog();
-        splitBefore(PROFILE);
+        MessageHold childChunks = splitWithoutThirdOwner();
         if (hasParentSnapshot) {
             cluster.getNode("n3").start();
             cluster.waitUntil("n3 has skipped the split", () -> getCounter("n3", "snapshots_installed") > 0);
@@ -291,12 +286,7 @@ class LostCommitsTest extends OutcomeScenario {
     /** The script deletes the documents as release 0.2.0 does at its start. */
     private void assertRangeIsSavedAfterRollback(boolean isCopyComplete) {
         cluster.getNode("n3").getSavedFiles().setFailing(!isCopyComplete);
-        MessageHold childChunks = holdMessages(envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk
-                && (chunk.arcId() != ARC_ID || !envelope.receiverId().equals("n3")));
-        flushStores();
-        cluster.getNode("n3").kill();
-        exceedRetainedLog();
-        splitBefore(PROFILE);
+        MessageHold childChunks = splitWithoutThirdOwner();
         cluster.getNode("n3").start();
         cluster.waitUntil("n3 has skipped the split", () -> getCounter("n3", "snapshots_installed") > 0);
         // A topology that n3 has yet to store would replace the version.
@@ -315,6 +305,17 @@ class LostCommitsTest extends OutcomeScenario {
         childChunks.stopCapturing();
 
         assertThat(listSavedValues("n3")).as("the saved values").containsExactly(OLD_VALUE);
+    }
+
+    /** Returns a hold of all snapshot chunks, except those of the parent for n3. */
+    private MessageHold splitWithoutThirdOwner() {
+        MessageHold childChunks = holdMessages(envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk
+                && (chunk.arcId() != ARC_ID || !envelope.receiverId().equals("n3")));
+        flushStores();
+        cluster.getNode("n3").kill();
+        exceedRetainedLog();
+        splitBefore(PROFILE);
+        return childChunks;
     }
 
     private void restartThirdOwnerAfterFlush() {
