@@ -293,6 +293,18 @@ public final class Node implements NodeEndpoint {
     }
 
     @Override
+    public void onPeerFrameProgress(String peerId, boolean isBulk, long transitNanos) {
+        if (!isRunning) {
+            return;
+        }
+        if (isBulk) {
+            snapshotReceiver.onFrameProgress(peerId, transitNanos);
+        } else {
+            context.peers().onFrameProgress(peerId, transitNanos);
+        }
+    }
+
+    @Override
     public void onPeerDisconnected(String peerId) {
         if (isRunning) {
             context.peers().onDisconnected(peerId);

@@ -24,6 +24,14 @@ public interface NodeEndpoint {
 
     void onPeerFrame(String peerId, PeerFrame frame);
 
+    /**
+     * Reports that a part of a large frame has arrived. The later frames of its connection wait behind it.
+     *
+     * @param isBulk whether that is the connection for snapshot chunks, and not the one for heartbeats
+     * @param transitNanos the time since the previous part of the same frame
+     */
+    void onPeerFrameProgress(String peerId, boolean isBulk, long transitNanos);
+
     /** Reports that the connection to a peer was reset or refused, which starts failover at once. */
     void onPeerDisconnected(String peerId);
 

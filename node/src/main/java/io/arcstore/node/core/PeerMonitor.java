@@ -251,6 +251,19 @@ public final class PeerMonitor {
         }
     }
 
+    /**
+     * Postpones the timeouts of a peer whose heartbeats have waited behind a frame for another {@code transitNanos}. It makes
+     * no peer reachable, because only a complete frame shows the history and the incarnation of its sender.
+     */
+    public void onFrameProgress(String peerId, long transitNanos) {
+        Peer peer = peers.get(peerId);
+        if (peer != null && peer.isHeard) {
+            peer.lastFrameNanos = scheduler.getNanos();
+            peer.lastHeardNanos = peer.lastFrameNanos;
+            peer.lastHeartbeatNanos += Math.min(transitNanos, peer.lastFrameNanos - peer.lastHeartbeatNanos);
+        }
+    }
+
     public void onHeartbeat(String peerId, Heartbeat heartbeat) {
         Peer peer = getPeer(peerId);
         peer.isHearingThisNode = heartbeat.isReceiving();

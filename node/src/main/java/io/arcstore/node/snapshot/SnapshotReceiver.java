@@ -39,6 +39,10 @@ public final class SnapshotReceiver {
     private static final long MIN_CHUNK_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Repeats a lost request before its source closes the transfer as idle, even if other frames arrive without a gap. */
+    private static final long MAX_TRANSIT_NANOS = TimeUnit.SECONDS.toNanos(25);
+
     private static final int MAX_RETRIES = 3;
     private static final long STORE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -73,6 +77,9 @@ public final class SnapshotReceiver {
         boolean isUrgent;
         long growthBytes;
         long requestNanos;
+        /** For how long frames of the source have been arriving since the request. The chunk may be one, or behind one. */
+        long transitNanos;
+
         long minRoundTripNanos;
         int retryCount;
 
@@ -138,13 +145,23 @@ public final class SnapshotReceiver {
         storeChunk(transfer, installation, chunk);
     }
 
+    /** Postpones the timeouts of the requests to {@code sourceId}, because a repeated chunk would delay all later ones. */
+    public void onFrameProgress(String sourceId, long transitNanos) {
+        for (Transfer transfer : transfers.values()) {
+            if (transfer.sourceId.equals(sourceId)) {
+                transfer.transitNanos = Math.min(transfer.transitNanos + transitNanos, MAX_TRANSIT_NANOS);
+            }
+        }
+    }
+
     /** Repeats lost requests, and gives up on sources that do not answer. The leader then prompts a new transfer. */
     public void runTimeouts() {
         pendingResultsByArcId
                 .keySet()
                 .removeIf(arcId -> !transfers.containsKey(arcId) && !installer.isInstalling(arcId));
         for (Transfer transfer : List.copyOf(transfers.values())) {
-            if (transfer.isAwaitingChunk && context.getNanos() - transfer.requestNanos > RETRY_NANOS) {
+            if (transfer.isAwaitingChunk
+                    && context.getNanos() - transfer.requestNanos > RETRY_NANOS + transfer.transitNanos) {
                 if (++transfer.retryCount > MAX_RETRIES
                         || !context.peers().getState(transfer.sourceId).isReachable()) {
                     abortTransfer(transfer);
@@ -221,6 +238,7 @@ public final class SnapshotReceiver {
     private void sendRequest(Transfer transfer) {
         transfer.isAwaitingChunk = true;
         transfer.requestNanos = context.getNanos();
+        transfer.transitNanos = 0;
         double chunkSeconds = Math.max(MIN_CHUNK_NANOS, 2 * transfer.minRoundTripNanos) / 1e9;
         int maxBytes = Math.clamp(
                 (long) (throttle.getBytesPerSecond() * chunkSeconds),

@@ -331,6 +331,7 @@ final class Connection extends ByteToMessageDecoder {
             input.skipBytes(count);
             bytesToSkip -= count;
             inputTicks = 0;
+            session.onLargeFrameProgress();
         } else {
             try {
                 if (largeInputFrame != null) {
@@ -368,6 +369,7 @@ final class Connection extends ByteToMessageDecoder {
 
     private void continueLargeFrame(ByteBuf body, ByteBuf input) {
         body.writeBytes(input, Math.min(input.readableBytes(), body.writableBytes()));
+        session.onLargeFrameProgress();
         if (!body.isWritable()) {
             largeInputFrame = null;
             deliverFrame(body);

@@ -143,6 +143,7 @@ final class PeerLink implements ReplyChannel {
     private final class FrameSession implements Session {
         private final Connection connection;
         private int largeFrameBytes;
+        private long lastProgressNanos;
 
         FrameSession(Connection connection) {
             this.connection = connection;
@@ -163,7 +164,15 @@ final class PeerLink implements ReplyChannel {
         public boolean admitLargeFrame(int length, ByteBuf prefix) {
             boolean isAdmitted = !transport.getInputBudget().isExhausted();
             setLargeFrameBytes(isAdmitted ? length : 0);
+            lastProgressNanos = System.nanoTime();
             return isAdmitted;
+        }
+
+        @Override
+        public void onLargeFrameProgress() {
+            long nowNanos = System.nanoTime();
+            transport.reportFrameProgress(peerId, isBulk, nowNanos - lastProgressNanos);
+            lastProgressNanos = nowNanos;
         }
 
         private void setLargeFrameBytes(int byteCount) {

@@ -212,6 +212,10 @@ final class PeerTransport implements Transport {
         loop.runGuarded(() -> node.get().onPeerFrame(peerId, frame));
     }
 
+    void reportFrameProgress(String peerId, boolean isBulk, long transitNanos) {
+        loop.runGuarded(() -> node.get().onPeerFrameProgress(peerId, isBulk, transitNanos));
+    }
+
     void reportDisconnection(String peerId) {
         loop.runGuarded(() -> node.get().onPeerDisconnected(peerId));
     }

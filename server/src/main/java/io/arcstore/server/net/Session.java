@@ -25,6 +25,9 @@ interface Session {
         return true;
     }
 
+    /** Reports that more bytes of the frame last offered to {@link #admitLargeFrame} have arrived, also if it is skipped. */
+    default void onLargeFrameProgress() {}
+
     /** Handles a frame. A {@code MalformedMessageException} closes the connection. */
     void onFrame(ByteBuf body);
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.Member;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.protocol.PeerFrame;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.ScanResult;
 import io.arcstore.server.TestNode;
 import io.arcstore.server.security.NodeCredentials;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(25)
 class PeerTransportTest {
     private static final String FRAME_EVENT = "onPeerFrame";
+    private static final String PROGRESS_EVENT = "onPeerFrameProgress";
     private static final String DISCONNECTION_EVENT = "onPeerDisconnected";
 
     @Test
@@ -43,6 +47,24 @@ class PeerTransportTest {
             assertThat(sender.events.take()).isEqualTo(DISCONNECTION_EVENT);
             sender.sendFrame(receiver);
             assertThat(receiver.events.take()).isEqualTo(FRAME_EVENT);
+        }
+    }
+
+    @Test
+    void largeFrameReportsProgressBeforeItIsComplete() throws Exception {
+        try (Endpoint sender = new Endpoint("n1");
+                Endpoint receiver = new Endpoint("n2")) {
+            ScanResult content = new ScanResult(List.of(), false);
+            sender.sendFrame(
+                    receiver,
+                    new PeerMessage.SnapshotChunk(1, 1, 1, null, new byte[4 << 20], content, false, false, 0, null));
+
+            List<String> events = new ArrayList<>();
+            while (!events.contains(FRAME_EVENT)) {
+                events.add(receiver.events.take());
+            }
+
+            assertThat(events).startsWith(PROGRESS_EVENT, PROGRESS_EVENT).containsOnly(PROGRESS_EVENT, FRAME_EVENT);
         }
     }
 
@@ -74,10 +96,10 @@ class PeerTransportTest {
             port = network.listen(address).getPort();
         }
 
-        void sendFrame(Endpoint receiver) {
+        void sendFrame(Endpoint receiver, PeerMessage... messages) {
             loop.execute(() -> {
                 transport.setAddress(receiver.nodeId, "127.0.0.1:" + receiver.port);
-                transport.send(receiver.nodeId, new PeerFrame("test", 1, 1, List.of(), 0, PeerFrame.NO_TIME));
+                transport.send(receiver.nodeId, new PeerFrame("test", 1, 1, List.of(messages), 0, PeerFrame.NO_TIME));
             });
         }
 

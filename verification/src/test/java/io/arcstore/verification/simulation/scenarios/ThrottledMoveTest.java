@@ -1,0 +1,48 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.protocol.ControllerRequest;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+
+/** A move whose snapshot takes about 20 s at the migration rate, which is twice the write rate. */
+class ThrottledMoveTest extends Scenario {
+    private static final int DOCUMENT_BYTES = 16 << 10;
+    private static final int DOCUMENT_COUNT = 40;
+    private static final int TIMEOUT_SECONDS = 90;
+
+    @Test
+    void moveEndsWithoutWrites() {
+        assertMoveEnds(_ -> {});
+    }
+
+    @Test
+    @ExpectedFailure("the owners after the timeout")
+    void moveEndsAlthoughTheWritesDuringItsSnapshotExceedTheRetainedLog() {
+        assertMoveEnds(second -> client.put(PROFILE, createValue(second)).awaitValue());
+    }
+
+    private void assertMoveEnds(IntConsumer actionPerSecond) {
+        client.setPadding(() -> DOCUMENT_BYTES);
+        for (int index = 0; index < DOCUMENT_COUNT; index++) {
+            client.put(ORDERS + "/" + index, createValue(index)).awaitValue();
+        }
+        operator.callController(new ControllerRequest.ChangeSettings(2L * DOCUMENT_BYTES, null, null))
+                .awaitValue();
+        List<String> targetOwners = List.of("n1", "n2", "n4");
+        operator.requestMove(ARC_ID, targetOwners).awaitValue();
+
+        for (int second = 0; second < TIMEOUT_SECONDS; second++) {
+            actionPerSecond.accept(second);
+            cluster.runFor(SECOND);
+        }
+
+        assertThat(inspector.getArc(PROFILE).owners())
+                .as("the owners after the timeout")
+                .containsExactlyInAnyOrderElementsOf(targetOwners);
+    }
+}
