@@ -16,6 +16,9 @@ and sends plain snapshots to a node that names no dictionaries, so a rollback an
 dictionary is the same and nothing is rewritten. Snapshots carry plain JSON as in 0.2.0, about three times the bytes, so a move takes that much longer at the same migration rate.
 Every node trains during a load, not only the first. None of this was measured under load.
 
+**A regression.** An independent tester showed that a node with 110 large roots got no replacement, because the holdout took all of them. It stored everything plain, and filled its disk.
+A replacement now trains on the holdout too. A node that is left with fewer than five roots still has no dictionary.
+
 **Tests.** `CompressedValuesTest` searches all files for the text, which it finds before the erasure. It covers a store that is left too small for a dictionary, a dictionary without a time,
 and a snapshot and an import that still need the old one.
 

@@ -62,18 +62,16 @@ final class DictionaryTrainer {
                         .filter(candidate -> stored.stream().noneMatch(other -> other.id() == candidate.id()));
     }
 
-    /** Returns a dictionary of the present documents, if that is better than none. */
+    /** Returns a dictionary of the present documents, if that is better than none. A holdout could take all of a few large roots. */
     synchronized Optional<CompressionDictionary> trainReplacement() {
-        trainedStoreBytes = 0;
-        return trainBetterThan(null);
+        List<List<byte[]>> sample = new ArrayList<>();
+        var _ = readRoots(Position.MIN, MAX_HOLDOUT_BYTES, sample);
+        trainedStoreBytes = usage.sumPublished().byteCount();
+        trainedRatio = 1;
+        return trainFrom(Position.MIN).filter(candidate -> isBetter(candidate, sample));
     }
 
     private Optional<CompressionDictionary> trainBetterThan(@Nullable ValueCompressor current) {
-        int generation = 1
-                + database.getDictionaries().listDictionaries().stream()
-                        .mapToInt(CompressionDictionary::generation)
-                        .max()
-                        .orElse(0);
         long storeBytes = usage.sumPublished().byteCount();
         List<List<byte[]>> holdout = new ArrayList<>();
         Position next = readRoots(Position.MIN, Math.min(MAX_HOLDOUT_BYTES, storeBytes / 8), holdout);
@@ -84,11 +82,18 @@ final class DictionaryTrainer {
         }
         trainedStoreBytes = storeBytes;
         trainedRatio = ratio;
+        return trainFrom(next).filter(candidate -> isBetter(candidate, holdout));
+    }
+
+    private Optional<CompressionDictionary> trainFrom(Position start) {
+        int generation = 1
+                + database.getDictionaries().listDictionaries().stream()
+                        .mapToInt(CompressionDictionary::generation)
+                        .max()
+                        .orElse(0);
         List<List<byte[]>> roots = new ArrayList<>();
-        var _ = readRoots(next, maxSampleBytes, roots);
-        return trainContent(roots)
-                .map(content -> CompressionDictionary.create(generation, content))
-                .filter(candidate -> isBetter(candidate, holdout));
+        var _ = readRoots(start, maxSampleBytes, roots);
+        return trainContent(roots).map(content -> CompressionDictionary.create(generation, content));
     }
 
     private boolean isBetter(CompressionDictionary candidate, List<List<byte[]>> holdout) {

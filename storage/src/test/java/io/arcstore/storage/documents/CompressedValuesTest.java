@@ -234,6 +234,28 @@ class CompressedValuesTest extends StoreContract<RocksDocumentStore> {
     }
 
     @Test
+    void fewLargeRootsStayCompressedAfterAnErasure() {
+        writeAndDeleteSharedSecret(0);
+        for (int root = 0; root < 20; root++) {
+            List<StoreOperation> batch = new ArrayList<>();
+            for (int child = 0; child < 500; child++) {
+                batch.add(createPut(root, child, "order"));
+            }
+            writeBatch(batch);
+        }
+        awaitCallback(store::flush);
+        erasureDeadline = Duration.ofSeconds(1);
+        restartStore();
+
+        runUntil(() -> !isSecretStored());
+
+        assertThat(listEncoded().stream()
+                        .filter(document -> document.dictionaryId() == EncodedDocument.PLAIN)
+                        .count())
+                .isZero();
+    }
+
+    @Test
     void dictionaryWithoutATrainingTimeIsErasedAtOnce() throws RocksDBException {
         CompressionDictionary dictionary = writeAndDeleteSharedSecret(ROOT_COUNT);
         try (WriteBatch batch = new WriteBatch()) {
