@@ -23,6 +23,8 @@ Invariant: all replicas that answer for an entry hold the same documents. `Salva
 | **Empty first, and serve after the entry** | Chosen. |
 
 Twins: we looked for other replicas that a freeze misses. A disk that is restored from before the salvage failed in the same way, and has a test. A child arc of a split in the replayed log gets an entry of its own.
+The simulator then found a third, in 1 of 1,000 seeds. A read across partitions scans any replica, and validates only its last version, which the salvage had not changed. So a lagging owner supplied an emptied document.
+The entry now takes a version, also during a drain.
 
 Cost: `RecordSalvage` is new in format version 6, so `--accept-loss` needs the finalization of this release. An owner that returns only after its log is too far behind, or after the arc has moved away from it, never sees the entry.
 It serves nothing, but it does not save its copy either.

@@ -253,7 +253,12 @@ public final class ArcStateMachine {
                     outcomes.applyRecord(record);
                     yield new Outcome.Completed();
                 }
-                case Command.BeginComparison _, Command.RecordSalvage _ -> new Outcome.Completed();
+                case Command.BeginComparison _ -> new Outcome.Completed();
+                case Command.RecordSalvage salvage -> {
+                    // Reads across partitions take equal last versions for equal documents.
+                    lastVersion += salvage.lostIntervals().isEmpty() ? 0 : 1;
+                    yield new Outcome.Completed();
+                }
                 case Command.AdvanceVersion advance -> advanceVersion(advance);
                 case Command.RecoverArc recovery -> applyRecovery(recovery);
                 case SetFence setFence -> applyFence(setFence.fence());

@@ -48,6 +48,7 @@ public final class ClusterChecker {
         });
         WriteMonitor writeMonitor = checker.writeMonitor;
         cluster.getNetwork().addCallObserver(writeMonitor::observeCall);
+        cluster.getNetwork().addObserver(writeMonitor::observeMessage);
         writeMonitor.pollFences();
         return checker;
     }

@@ -8,25 +8,34 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
+import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Checks that no write passes a successful drain (P4), and that none is accepted on a superseded epoch (P6). */
 final class WriteMonitor {
     private static final long POLL_INTERVAL_NANOS = 50 * MILLISECOND;
 
-    private record ClosedFence(long arcId, long epoch) {}
+    /** An accepted loss changes an arc also behind a fence, so {@code salvageIndex} is that of the last such entry, or 0. */
+    private record ClosedFence(long arcId, long epoch, long salvageIndex) {}
 
     private final SimulatedCluster cluster;
     /** The writes of which a retry has arrived on a current epoch. */
@@ -37,6 +46,7 @@ final class WriteMonitor {
 
     private final Set<RequestId> evictedIds = new HashSet<>();
     private final Map<ClosedFence, Long> fencedVersions = new HashMap<>();
+    private final Map<Long, NavigableSet<Long>> salvageIndexesByArcId = new HashMap<>();
 
     WriteMonitor(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -66,11 +76,33 @@ final class WriteMonitor {
         fencedVersions.clear();
     }
 
+    void observeMessage(Envelope envelope) {
+        if (envelope.message() instanceof PeerMessage.Consensus(long arcId, RaftMessage.Append append)) {
+            long index = append.previousIndex();
+            for (Entry entry : append.entries()) {
+                index++;
+                if (entry.key() == Entry.ALL_KEYS
+                        && entry.command().length > 0
+                        && Command.CODEC.decode(entry.command()) instanceof Command.RecordSalvage salvage
+                        && !salvage.lostIntervals().isEmpty()) {
+                    getSalvageIndexes(arcId).add(index);
+                }
+            }
+        }
+    }
+
+    private NavigableSet<Long> getSalvageIndexes(long arcId) {
+        return salvageIndexesByArcId.computeIfAbsent(arcId, _ -> new TreeSet<>());
+    }
+
     private void checkFence(ArcReplica replica) {
         ArcStateMachine machine = replica.findMachine();
         if (machine != null && machine.getArc().fence().isClosed()) {
-            ClosedFence fence =
-                    new ClosedFence(replica.getArcId(), machine.getArc().fence().epoch());
+            ClosedFence fence = new ClosedFence(
+                    replica.getArcId(),
+                    machine.getArc().fence().epoch(),
+                    Objects.requireNonNullElse(
+                            getSalvageIndexes(replica.getArcId()).floor(machine.getAppliedIndex()), 0L));
             long version = fencedVersions.computeIfAbsent(fence, _ -> machine.getLastVersion());
             if (version != machine.getLastVersion()) {
                 throw new AssertionError("P4: the last version changed from " + version + " to "

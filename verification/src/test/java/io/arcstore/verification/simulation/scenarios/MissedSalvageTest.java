@@ -4,6 +4,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
@@ -53,6 +54,20 @@ class MissedSalvageTest extends DamageScenario {
         acknowledgements.stopCapturing();
 
         assertOrderIsSavedAndNotServedBy("n3");
+    }
+
+    /** A read across partitions accepts the scan of any replica whose last version is the current one. */
+    @Test
+    void ownerWithoutTheSalvageHasAnOutdatedLastVersion() {
+        addRepair(removeIntactOwner());
+        ArcStateMachine salvaged = inspector.findReplica("n1", ARC_ID).findMachine();
+        ArcStateMachine outdated = inspector.findReplica("n3", ARC_ID).findMachine();
+
+        callNode("n1", SALVAGE);
+        cluster.waitUntil("the salvage is logged", () -> !salvaged.getOutcomes().hasUnloggedSalvage());
+
+        assertThat(salvaged.getLastVersion()).isGreaterThan(outdated.getLastVersion());
+        client.delete(getOrder(LOST_INDEX)).awaitValue();
     }
 
     /** The history has no loss, so the final checks prove that no client has seen the emptied replica. */
