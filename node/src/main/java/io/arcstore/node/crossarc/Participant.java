@@ -11,6 +11,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
+import io.arcstore.node.write.DiskAdmission;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.TransactionId;
@@ -73,6 +74,11 @@ final class Participant {
                     ErrorCode.NOT_FOUND, "the leader of arc " + key.arcId() + " has changed"));
         } else if (prepare.writes().stream().anyMatch(machine.getDamage()::preventsApplying)) {
             responder.accept(errorResponses.createDamaged(key.arcId()));
+        } else if (TransactionCoordinator.canAttributeRefusals(context)
+                && !pendingPrepares.containsKey(key)
+                && DiskAdmission.isAnyDiskFull(context, machine.getArc())
+                && prepare.writes().stream().anyMatch(DiskAdmission::addsData)) {
+            responder.accept(toResponse(key.arcId(), key.id().root(), DiskAdmission.createRefusal(key.arcId())));
         } else {
             PendingPrepare pending = proposeUnlessPending(replica, key, prepare);
             // The callback must not retain the mutations.

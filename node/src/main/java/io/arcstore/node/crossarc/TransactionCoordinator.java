@@ -12,6 +12,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
+import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PartitionRequest;
@@ -36,6 +37,8 @@ final class TransactionCoordinator {
 
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final int ATTRIBUTED_REFUSALS_FORMAT_VERSION = 6;
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final PartitionRouter router;
@@ -47,6 +50,14 @@ final class TransactionCoordinator {
         this.context = context;
         this.replicas = replicas;
         this.router = router;
+    }
+
+    /**
+     * Returns whether the writes before the first one that addresses a refusing participant may commit. A leader of an earlier
+     * release would tell that participant to apply them, although it has not evaluated them.
+     */
+    static boolean canAttributeRefusals(NodeContext context) {
+        return context.topology().getVersion().enabled() >= ATTRIBUTED_REFUSALS_FORMAT_VERSION;
     }
 
     void onArcChanged(long arcId) {
@@ -106,15 +117,17 @@ final class TransactionCoordinator {
             if (participants == null
                     || participants.stream()
                             .noneMatch(participant -> participant.extent().equals(coordinatorExtent))) {
-                onResponses(List.of(Response.ErrorResponse.of(
-                        ErrorCode.STALE_EPOCH, "the participants of the root are not known")));
+                onResponses(
+                        List.of(coordinatorExtent),
+                        List.of(Response.ErrorResponse.of(
+                                ErrorCode.STALE_EPOCH, "the participants of the root are not known")));
                 return;
             }
             List<PartitionRequest> requests = participants.stream()
                     .filter(participant -> !participant.extent().equals(coordinatorExtent))
-                    .filter(participant -> transaction.getMutations().stream()
-                            .flatMap(List::stream)
-                            .anyMatch(mutation -> isAddressed(participant.extent(), mutation)))
+                    .filter(participant ->
+                            listWritesBefore(participant.extent()).size()
+                                    < transaction.writes().size())
                     .map(this::createRequest)
                     .toList();
             router.callPartitions(transaction.id().root(), requests, responses -> {
@@ -124,14 +137,42 @@ final class TransactionCoordinator {
                         informedExtents.add(requests.get(index).extent());
                     }
                 }
-                onResponses(responses);
+                onResponses(requests.stream().map(PartitionRequest::extent).toList(), responses);
             });
         }
 
+        /** Returns the writes before the first one that addresses {@code extent}. */
+        private List<List<Mutation>> listWritesBefore(Extent extent) {
+            return transaction.getMutations().stream()
+                    .takeWhile(mutations -> mutations.stream().noneMatch(mutation -> isAddressed(extent, mutation)))
+                    .toList();
+        }
+
+        /** Turns a refusal of all writes by the participant with {@code extent} into a failure of the first one that addresses it. */
+        private PrepareResult attributeRefusal(PrepareResult vote, Extent extent) {
+            PrepareResult.Failure failure = vote.failure();
+            if (failure == null
+                    || failure.mutationIndex() >= 0
+                    || failure.code() == ErrorCode.OUTCOME_UNKNOWN
+                    || !canAttributeRefusals(context)) {
+                return vote;
+            }
+            int mutationIndex =
+                    listWritesBefore(extent).stream().mapToInt(List::size).sum();
+            return new PrepareResult(
+                    vote.lastVersion(), new PrepareResult.Failure(mutationIndex, failure.code(), failure.message()));
+        }
+
         private PartitionRequest createRequest(Arc participant) {
-            if (transaction.decision() != null) {
+            Decision decision = transaction.decision();
+            if (decision != null) {
+                // A participant that no committed write addresses aborts, since it may have refused to evaluate them.
+                boolean isCommitted = listWritesBefore(participant.extent()).size() < decision.committedCount();
                 return new PartitionRequest.FinishParticipant(
-                        participant.id(), participant.extent(), transaction.id(), transaction.decision());
+                        participant.id(),
+                        participant.extent(),
+                        transaction.id(),
+                        isCommitted ? decision : new Decision(0, decision.firstVersion()));
             }
             if (informedExtents.contains(participant.extent())) {
                 return new PartitionRequest.PrepareParticipant(
@@ -147,17 +188,22 @@ final class TransactionCoordinator {
                             : List.of());
         }
 
-        private void onResponses(List<Response> responses) {
+        private void onResponses(List<Extent> extents, List<Response> responses) {
             PrepareResult prepareResult = new PrepareResult(0, null);
             boolean isComplete = true;
             long timeoutNanos = EVALUATION_TIMEOUT_NANOS;
-            for (Response response : responses) {
+            for (int index = 0; index < responses.size(); index++) {
+                Response response = responses.get(index);
                 if (response instanceof Response.PrepareResponse result) {
-                    prepareResult = prepareResult.combine(result.prepareResult());
+                    prepareResult = prepareResult.combine(attributeRefusal(result.prepareResult(), extents.get(index)));
+                } else if (response instanceof Response.ErrorResponse refusal
+                        && (refusal.code() == ErrorCode.DATA_DAMAGED || refusal.code() == ErrorCode.DISK_FULL)) {
+                    // A retry brings back neither lost documents nor disk space, so these refusals count as votes.
+                    prepareResult =
+                            prepareResult.combine(attributeRefusal(createAbortVote(refusal), extents.get(index)));
                 } else if (response instanceof Response.ErrorResponse errorResponse) {
-                    prepareResult = prepareResult.combine(createAbortVote(errorResponse.message()));
-                    // A retry cannot bring back lost documents, so that refusal counts as a vote.
-                    isComplete &= errorResponse.code() == ErrorCode.DATA_DAMAGED;
+                    prepareResult = prepareResult.combine(createAbortVote(errorResponse));
+                    isComplete = false;
                     timeoutNanos = PREPARE_TIMEOUT_NANOS;
                 } else if (!transaction.isDecided()) {
                     prepareResult =
@@ -205,6 +251,12 @@ final class TransactionCoordinator {
                 || (mutation.kind() == Mutation.Kind.CHECK
                         && extent.interval().contains(mutation.position())
                         && !PositionCodec.isDocumentPosition(mutation.position()));
+    }
+
+    private static PrepareResult createAbortVote(Response.ErrorResponse refusal) {
+        return refusal.code() == ErrorCode.DISK_FULL
+                ? new PrepareResult(0, new PrepareResult.Failure(-1, refusal.code(), refusal.message()))
+                : createAbortVote(refusal.message());
     }
 
     private static PrepareResult createAbortVote(String reason) {

@@ -27,7 +27,8 @@ public final class DeduplicationTable {
             ErrorCode.DRAINING,
             ErrorCode.UNAVAILABLE,
             ErrorCode.OUTCOME_UNKNOWN,
-            ErrorCode.INVALID_REQUEST);
+            ErrorCode.INVALID_REQUEST,
+            ErrorCode.DISK_FULL);
 
     private static final String REUSED_KEY_MESSAGE =
             "the idempotency key was already used for a different request to this coordinate";

@@ -99,6 +99,8 @@ final class TransactionGroups {
                 Math.min(candidates.size(), MAX_GROUP_WRITES >> Math.min(first.getProposalCount(), Integer.SIZE - 1));
         long byteCount = Mutation.countBytes(first.getWrite().mutations());
         int mutationCount = first.getWrite().mutations().size();
+        // A full participant refuses a whole group, and that refusal becomes the result of its first write.
+        boolean mayAddData = DiskAdmission.addsData(first.getWrite().mutations());
         int count = 1;
         for (; count < maxCount; count++) {
             Request.Write write = candidates.get(count).getWrite();
@@ -106,6 +108,7 @@ final class TransactionGroups {
             mutationCount += write.mutations().size();
             if (byteCount > MAX_GROUP_BYTES
                     || mutationCount > MAX_GROUP_MUTATIONS
+                    || (!mayAddData && DiskAdmission.addsData(write.mutations()))
                     || !write.root().equals(first.getWrite().root())) {
                 break;
             }

@@ -261,8 +261,9 @@ public final class WriteService {
                 refuse(ErrorCode.DRAINING, machine.createDrainingRefusal().message());
             } else if (machine.getDamage().preventsApplying(write.mutations())) {
                 onOutcome(errorResponses.describeDamage(write.arcId()));
-            } else if (addsData() && isAnyDiskFull(machine.getArc())) {
-                refuse(ErrorCode.DISK_FULL, "an owner of arc " + write.arcId() + " is out of disk space");
+            } else if (DiskAdmission.addsData(write.mutations())
+                    && DiskAdmission.isAnyDiskFull(context, machine.getArc())) {
+                onOutcome(DiskAdmission.createRefusal(write.arcId()));
             } else if (!admitKey(machine)) {
                 refuseKey(machine);
             } else if (!replicas.getWriteBudgets().admitWrite(replica, write)) {
@@ -384,36 +385,6 @@ public final class WriteService {
             Arc arc = machine.getArc();
             return (placement != null && placement.isFencePending(arc) ? placement.desiredFence() : arc.fence())
                     .isClosed();
-        }
-
-        private boolean addsData() {
-            List<Mutation> mutations = write.mutations();
-            for (int index = 0; index < mutations.size(); index++) {
-                if (mutations.get(index).json().length > 0 && !isExistenceCheckOfDelete(mutations, index)) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        /** No condition requires just existence, so a delete that needs it follows an empty patch, such as "0" or "{}". */
-        private static boolean isExistenceCheckOfDelete(List<Mutation> mutations, int index) {
-            Mutation patch = mutations.get(index);
-            return patch.kind() == Mutation.Kind.PATCH
-                    && patch.json().length <= "{}".length()
-                    && index + 1 < mutations.size()
-                    && List.of(Mutation.Kind.DELETE, Mutation.Kind.DELETE_SUBTREE)
-                            .contains(mutations.get(index + 1).kind())
-                    && mutations.get(index + 1).position().equals(patch.position());
-        }
-
-        private boolean isAnyDiskFull(Arc arc) {
-            for (String ownerId : arc.owners()) {
-                if (context.peers().isDiskFull(ownerId)) {
-                    return true;
-                }
-            }
-            return context.peers().getOwnHealth().isDiskFull();
         }
 
         private void refuse(ErrorCode code, String message) {

@@ -1,0 +1,178 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.environment.MessageHold;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The coordinator arc with the billing is on n1 to n3, the partition of the profile on n4 to n6, and that of the orders on n7 to n9. */
+class RefusingParticipantTest extends Scenario {
+    RefusingParticipantTest() {
+        super(ClusterConfig.of(9, 1));
+    }
+
+    @BeforeEach
+    void createPartitions() {
+        client.write(createPuts(OLD_VALUE, BILLING, ORDERS, PROFILE)).awaitValue();
+        long ordersArcId = splitBefore(ORDERS);
+        moveArc(splitBefore(PROFILE), OTHER_NODES);
+        moveArc(ordersArcId, List.of("n7", "n8", "n9"));
+        cluster.awaitHealthy();
+        assertThat(inspector.getArc(BILLING).owners()).hasSameElementsAs(OWNERS);
+        assertThat(inspector.getArc(PROFILE).owners()).hasSameElementsAs(OTHER_NODES);
+    }
+
+    @Test
+    void fullOwnerOfAParticipantRefusesABatchUntilItHasSpace() {
+        fillDisk("n5");
+        List<Mutation> batch = createPuts(NEW_VALUE, BILLING, PROFILE);
+
+        assertThat(awaitErrorCode(client.write(batch))).isEqualTo(ErrorCode.DISK_FULL);
+        assertThat(client.awaitJson(BILLING)).isEqualTo(OLD_VALUE);
+
+        healCluster();
+        cluster.runFor(SECOND);
+        assertThat(awaitErrorCode(client.write(batch))).isNull();
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    @Test
+    void fullOwnerRefusesOnlyTheBatchesOfAGroupThatAddDataToItsPartition() {
+        fillDisk("n5");
+
+        assertThat(writeAsGroup(List.of(
+                        createPuts(createValue(1), BILLING, ORDERS),
+                        List.of(Mutation.delete(BILLING), Mutation.delete(PROFILE)),
+                        createPuts(createValue(2), ORDERS, PROFILE),
+                        createPuts(createValue(3), BILLING, ORDERS))))
+                .containsExactly(null, null, ErrorCode.DISK_FULL, null);
+        assertThat(client.awaitJson(PROFILE)).isNull();
+    }
+
+    @Test
+    void fencedParticipantRefusesOnlyTheBatchesOfAGroupThatIncludeIt() {
+        operator.awaitDrain(List.of("n5"));
+        addRepair(operator::awaitResume);
+
+        assertThat(writeAsGroup(List.of(
+                        createPuts(createValue(1), BILLING, ORDERS),
+                        createPuts(createValue(2), ORDERS, PROFILE),
+                        createPuts(createValue(3), BILLING, ORDERS))))
+                .containsExactly(null, ErrorCode.DRAINING, null);
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(OLD_VALUE);
+    }
+
+    @Test
+    void partlyCommittedGroupFinishesOnAFencedParticipantAfterARestart() {
+        operator.awaitDrain(List.of("n5"));
+        addRepair(operator::awaitResume);
+        MessageHold finishes = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
+                && hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        List<Reply<Long>> replies = startGroup(
+                List.of(createPuts(createValue(1), BILLING, ORDERS), createPuts(createValue(2), ORDERS, PROFILE)));
+        replies.getFirst().awaitValue();
+        awaitHeldMessage(finishes);
+
+        restartNodes(cluster.getNodeIds(), finishes::release);
+
+        assertThat(awaitErrorCode(replies.getLast())).isNotNull();
+        assertThat(client.awaitJson(ORDERS)).isEqualTo(createValue(1));
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(OLD_VALUE);
+    }
+
+    @Test
+    @ExpectedFailure("batch on unfenced partitions.*DRAINING")
+    void batchOnUnfencedPartitionsSucceedsWhileTheCoordinatorArcIsFenced() {
+        String reviews = ROOT + "/reviews";
+        splitBefore(reviews);
+        operator.awaitDrain(List.of("n1"));
+        addRepair(operator::awaitResume);
+        client.put(PROFILE, createValue(1)).awaitValue();
+        client.put(reviews, createValue(1)).awaitValue();
+
+        assertThat(awaitErrorCode(client.write(createPuts(NEW_VALUE, PROFILE, reviews))))
+                .as("batch on unfenced partitions")
+                .isNull();
+    }
+
+    @Test
+    @ExpectedFailure("batch on available partitions.*(UNAVAILABLE|OUTCOME_UNKNOWN)")
+    void abortedBatchOnAnUnavailablePartitionBlocksNoOtherBatch() {
+        abortBatchOnUnavailablePartition(0);
+
+        assertThat(awaitErrorCode(client.write(createPuts(createValue(1), BILLING, ORDERS))))
+                .as("batch on available partitions")
+                .isNull();
+    }
+
+    @Test
+    @ExpectedFailure("put to another root.*(OVERLOADED|OUTCOME_UNKNOWN)")
+    void abortedBatchOnAnUnavailablePartitionBlocksNoLargePutToAnotherRoot() {
+        String otherRoot = Stream.iterate(2, id -> id + 1)
+                .map(id -> "users/" + id)
+                .filter(root ->
+                        inspector.getArc(root).id() == inspector.getArc(ROOT).id())
+                .findFirst()
+                .orElseThrow();
+        roots.add(otherRoot);
+        abortBatchOnUnavailablePartition(3 << 20);
+        client.put(otherRoot, OLD_VALUE).awaitValue();
+        client.setPadding(() -> 100_000);
+
+        assertThat(awaitErrorCode(client.put(otherRoot, NEW_VALUE)))
+                .as("put to another root")
+                .isNull();
+    }
+
+    private void abortBatchOnUnavailablePartition(int paddingBytes) {
+        isolateNodes("n4");
+        isolateNodes("n5");
+        client.setTimeout(10 * SECOND);
+        client.setPadding(() -> paddingBytes);
+        assertThat(awaitErrorCode(client.write(createPuts(NEW_VALUE, BILLING, ORDERS, PROFILE))))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        client.setPadding(() -> 0);
+    }
+
+    private void fillDisk(String nodeId) {
+        enableUntilHealed(cluster.getNode(nodeId)::setDiskFull);
+        cluster.runFor(SECOND);
+        assertThat(awaitErrorCode(client.put(PROFILE, NEW_VALUE))).isEqualTo(ErrorCode.DISK_FULL);
+    }
+
+    private List<ErrorCode> writeAsGroup(List<List<Mutation>> batches) {
+        return startGroup(batches).stream().map(Scenario::awaitErrorCode).toList();
+    }
+
+    /** Queues {@code batches} in order behind an open transaction. */
+    private List<Reply<Long>> startGroup(List<List<Mutation>> batches) {
+        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        client.write(createPuts(NEW_VALUE, BILLING, ORDERS)).awaitValue();
+        awaitHeldMessage(finishes);
+        List<Reply<Long>> replies = new ArrayList<>();
+        for (List<Mutation> batch : batches) {
+            replies.add(client.write(batch));
+            cluster.runFor(10 * MILLISECOND);
+        }
+        finishes.release();
+        return replies;
+    }
+
+    private static List<Mutation> createPuts(String value, String... coordinates) {
+        return Stream.of(coordinates)
+                .map(coordinate -> Mutation.put(coordinate, value))
+                .toList();
+    }
+}
