@@ -1,0 +1,84 @@
+package io.arcstore.verification.simulation.scenarios;
+
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.routing.Page;
+import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.cluster.ClusterConfig;
+import io.arcstore.verification.simulation.cluster.Reply;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Reads that need much memory or many slices. A small reply has 16 KiB here, a medium one 128 KiB, and a slice 256 steps. */
+class ExpensiveReadTest extends Scenario {
+    private static final ClusterConfig CONFIG = ClusterConfig.of(3, 1);
+
+    ExpensiveReadTest() {
+        super(CONFIG.withOptions(CONFIG.options()
+                .withMemory(CONFIG.options()
+                        .memory()
+                        .withCacheAndLogBytes(1 << 10, 1 << 20)
+                        .withSmallReplyBytes(16 << 10))));
+    }
+
+    @Test
+    @ExpectedFailure("error codes of the readers.*UNAVAILABLE")
+    void readersBeyondTheMemoryForResultsGetOverloaded() {
+        client.setPadding(() -> 200 << 10);
+        client.put(ORDERS + "/1", OLD_VALUE).awaitValue();
+        addDiskLatency(200 * MILLISECOND);
+        assertThat(readOrders(1)).containsOnlyNulls();
+
+        assertThat(readOrders(150)).as("error codes of the readers").containsOnly(null, ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    @ExpectedFailure("error codes after the split.*UNAVAILABLE")
+    void mediumResultsOfUnevenPartitionsAreReadAsConcurrentlyAsBeforeTheSplit() {
+        IntStream.range(0, 16)
+                .forEach(id -> client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue());
+        client.setPadding(() -> 100 << 10);
+        client.put(ORDERS + "/12", OLD_VALUE).awaitValue();
+        client.getProcess().refusePartitionSteps();
+        addDiskLatency(20 * MILLISECOND);
+        assertThat(readOrders(64)).containsOnlyNulls();
+        IntStream.range(1, 16).forEach(id -> splitBefore(ORDERS + "/" + id));
+        cluster.awaitHealthy();
+        assertThat(readOrders(1)).containsOnlyNulls();
+
+        assertThat(readOrders(64)).as("error codes after the split").containsOnlyNulls();
+    }
+
+    /** A page without documents but with a cursor would do. */
+    @Test
+    @ExpectedFailure("error code of the shallow read.*UNAVAILABLE")
+    void shallowReadAnswersAlthoughItCannotSkipAllDeepDocumentsWithinItsTimeout() {
+        for (int start = 0; start < 10_000; start += 1000) {
+            client.write(IntStream.range(start, start + 1000)
+                            .mapToObj(id -> Mutation.put(ORDERS + "/" + id + "/detail", OLD_VALUE))
+                            .toList())
+                    .awaitValue();
+        }
+        addDiskLatency(200 * MILLISECOND);
+        client.read(List.of(SubringQuery.ofDescendants(ORDERS, 2, 10, false))).awaitValue();
+
+        assertThat(readOrders(1)).as("error code of the shallow read").containsOnlyNulls();
+    }
+
+    private void addDiskLatency(long nanos) {
+        OWNERS.forEach(nodeId -> enableUntilHealed(isSlow -> getDisk(nodeId).setAddedLatency(isSlow ? nanos : 0)));
+    }
+
+    /** Returns the distinct error codes of concurrent reads, whose limits differ so that they share no round. */
+    private List<ErrorCode> readOrders(int readerCount) {
+        List<Reply<Page>> reads = IntStream.range(0, readerCount)
+                .mapToObj(index -> client.read(List.of(SubringQuery.ofDescendants(ORDERS, 1, 100 + index, false))))
+                .toList();
+        return reads.stream().map(Scenario::awaitErrorCode).distinct().toList();
+    }
+}
