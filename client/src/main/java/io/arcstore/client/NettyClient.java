@@ -26,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -95,7 +96,8 @@ final class NettyClient implements ArcstoreClient {
                 coordinate,
                 readTimeoutNanos,
                 (router, timeoutNanos, onSuccess, onFailure) ->
-                        router.read(coordinate, copy, timeoutNanos, onSuccess, onFailure));
+                        router.read(coordinate, copy, timeoutNanos, onSuccess, onFailure),
+                Router::addNodesOfRefusal);
     }
 
     @Override
@@ -108,7 +110,11 @@ final class NettyClient implements ArcstoreClient {
                 ? submitCall(
                         selectBulkLoop(),
                         (router, call) -> write.startCall(router, writeTimeoutNanos, call::setResult, call::setFailure))
-                : submitAsSmall(copy.isEmpty() ? null : copy.get(0).coordinate(), writeTimeoutNanos, write);
+                : submitAsSmall(
+                        copy.isEmpty() ? null : copy.get(0).coordinate(),
+                        writeTimeoutNanos,
+                        write,
+                        (version, refusal) -> version);
     }
 
     @Override
@@ -215,7 +221,10 @@ final class NettyClient implements ArcstoreClient {
 
     /** Only a node knows the cost of a call. TOO_LARGE proves that it had no effect, so it is then repeated on a bulk loop. */
     private <T> CompletableFuture<T> submitAsSmall(
-            @Nullable String coordinate, long timeoutNanos, DataCall<T> dataCall) {
+            @Nullable String coordinate,
+            long timeoutNanos,
+            DataCall<T> dataCall,
+            BiFunction<T, ArcstoreException, T> refusalMerger) {
         return submitCall(
                 selectLoop(coordinate),
                 (router, call) -> dataCall.startCall(router, timeoutNanos, call::setResult, failure -> {
@@ -227,7 +236,10 @@ final class NettyClient implements ArcstoreClient {
                     call.continueOn(
                             selectBulkLoop(),
                             (bulkRouter, bulkCall) -> dataCall.startCall(
-                                    bulkRouter, remainingNanos, bulkCall::setResult, bulkCall::setFailure));
+                                    bulkRouter,
+                                    remainingNanos,
+                                    result -> bulkCall.setResult(refusalMerger.apply(result, failure)),
+                                    bulkCall::setFailure));
                 }));
     }
 

@@ -73,6 +73,11 @@ public final class ReadAttempt {
         readNextPartitions();
     }
 
+    /** Returns the nodes that have taken part so far. */
+    public List<String> getNodes() {
+        return List.copyOf(nodes);
+    }
+
     private void readNextPartitions() {
         boolean isSequential = reservedBytes == SEQUENTIAL_BYTES;
         long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
@@ -184,11 +189,11 @@ public final class ReadAttempt {
             return;
         }
         Response.PartitionResult result = (Response.PartitionResult) response;
+        nodes.addAll(result.nodes());
         if (lastVersions.computeIfAbsent(partition, ignored -> result.lastVersion()) != result.lastVersion()) {
             hasConflict = true;
             return;
         }
-        nodes.addAll(result.nodes());
         receivedBytes += ReplyBytes.sumResults(result.results());
         for (int index = 0; index < partitionMergers.size(); index++) {
             ScanMerger merger = partitionMergers.get(index);
@@ -230,6 +235,6 @@ public final class ReadAttempt {
             remainingBytes -= ReplyBytes.sumResults(List.of(result));
             results.add(result);
         }
-        listener.onSnapshot(results, List.copyOf(nodes));
+        listener.onSnapshot(results, getNodes());
     }
 }

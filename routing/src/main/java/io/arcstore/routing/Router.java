@@ -184,7 +184,7 @@ public final class Router {
                 () -> ReadPlan.compile(Coordinate.parse(coordinate), subrings, getRootDepths()),
                 timeoutNanos,
                 onFailure,
-                (plan, remainingNanos) -> startRead(plan, remainingNanos, onSuccess, onFailure));
+                (plan, remainingNanos) -> startRead(plan, List.of(), remainingNanos, onSuccess, onFailure));
     }
 
     /** Applies {@code operations} atomically and at most once, and yields the version of the documents that they stored. */
@@ -324,8 +324,11 @@ public final class Router {
 
     /** It has no stack trace, which would show only the event loop and would make load shedding expensive. */
     private static final class ErrorResponseException extends ArcstoreException {
-        ErrorResponseException(Response.ErrorResponse errorResponse) {
+        private final transient List<String> contactedNodes;
+
+        ErrorResponseException(Response.ErrorResponse errorResponse, List<String> contactedNodes) {
             super(errorResponse.code(), errorResponse.message());
+            this.contactedNodes = contactedNodes;
         }
 
         @Override
@@ -334,10 +337,21 @@ public final class Router {
         }
     }
 
+    /** Returns {@code page} with the nodes of an earlier attempt of its read, which ended with {@code refusal}. */
+    public static Page addNodesOfRefusal(Page page, ArcstoreException refusal) {
+        return refusal instanceof ErrorResponseException earlier
+                ? new Page(page.epoch(), mergeNodes(page.nodes(), earlier.contactedNodes), page.subrings())
+                : page;
+    }
+
     /** Converts a response that is not the expected result. */
     static ArcstoreException createFailure(Response response) {
+        return createFailure(response, List.of());
+    }
+
+    private static ArcstoreException createFailure(Response response, List<String> contactedNodes) {
         return response instanceof Response.ErrorResponse errorResponse
-                ? new ErrorResponseException(errorResponse)
+                ? new ErrorResponseException(errorResponse, contactedNodes)
                 : new ArcstoreException(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "unexpected response " + response.getClass().getSimpleName());
@@ -374,24 +388,29 @@ public final class Router {
     }
 
     private void startRead(
-            ReadPlan plan, long timeoutNanos, Consumer<Page> onSuccess, Consumer<ArcstoreException> onFailure) {
+            ReadPlan plan,
+            List<String> earlierNodes,
+            long timeoutNanos,
+            Consumer<Page> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
         if (plan.scans().isEmpty()) {
             onSuccess.accept(new Page(table.getEpoch(), List.of(), plan.createResults(List.of())));
             return;
         }
         long startNanos = dispatcher.getNanos();
         Consumer<ArcReply> callback = reply -> {
+            List<String> contactedNodes = mergeNodes(reply.contactedNodes(), earlierNodes);
             if (reply.response() instanceof Response.ReadResult result) {
                 onSuccess.accept(new Page(
                         result.topologyEpoch(),
-                        mergeNodes(result.nodes(), reply.contactedNodes()),
+                        mergeNodes(result.nodes(), contactedNodes),
                         plan.createResults(result.results())));
             } else if (reply.response() instanceof Response.ErrorResponse error
                     && error.code() == ErrorCode.STALE_EPOCH) {
                 long remainingNanos = Math.max(0, timeoutNanos - (dispatcher.getNanos() - startNanos));
-                startRead(plan, remainingNanos, onSuccess, onFailure);
+                startRead(plan, contactedNodes, remainingNanos, onSuccess, onFailure);
             } else {
-                onFailure.accept(createFailure(reply.response()));
+                onFailure.accept(createFailure(reply.response(), contactedNodes));
             }
         };
         if (!splitRootReader.tryRead(plan, timeoutNanos, callback)) {

@@ -12,6 +12,7 @@ import io.arcstore.protocol.ScanResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,7 +88,8 @@ final class SplitRootReader {
         if (!query.policy.admitRead(getNanos())) {
             return false;
         }
-        new ClientAttempt(new PendingRead(plan, query, getNanos(), timeoutNanos, callback), 0).start();
+        new ClientAttempt(new PendingRead(plan, query, getNanos(), timeoutNanos, new LinkedHashSet<>(), callback), 0)
+                .start();
         return true;
     }
 
@@ -107,7 +109,17 @@ final class SplitRootReader {
     }
 
     private record PendingRead(
-            ReadPlan plan, QueryState query, long startNanos, long timeoutNanos, Consumer<ArcReply> callback) {}
+            ReadPlan plan,
+            QueryState query,
+            long startNanos,
+            long timeoutNanos,
+            Set<String> contactedNodes,
+            Consumer<ArcReply> callback) {
+        void sendReply(ArcReply reply) {
+            contactedNodes.addAll(reply.contactedNodes());
+            callback.accept(new ArcReply(reply.arc(), reply.response(), List.copyOf(contactedNodes)));
+        }
+    }
 
     private final class ClientAttempt implements PartitionAccess, ReadAttempt.Listener {
         private final PendingRead read;
@@ -245,14 +257,13 @@ final class SplitRootReader {
 
         private void delegateRead() {
             read.query().policy.endRead();
-            context.dispatcher().start(new ReadCall(context, read.plan(), getRemainingNanos(), read.callback()));
+            context.dispatcher().start(new ReadCall(context, read.plan(), getRemainingNanos(), read::sendReply));
         }
 
         private void completeRead(Response response) {
             read.query().policy.endRead();
-            read.callback()
-                    .accept(new ArcReply(
-                            context.table().getContaining(read.plan().root()), response, List.of()));
+            read.sendReply(
+                    new ArcReply(context.table().getContaining(read.plan().root()), response, List.of()));
         }
 
         private long getRemainingNanos() {
@@ -279,9 +290,11 @@ final class SplitRootReader {
         }
 
         private Response convertReply(Arc partition, ArcReply reply) {
+            read.contactedNodes().addAll(reply.contactedNodes());
             if (!(reply.response() instanceof Response.ReadResult result)) {
                 return reply.response();
             }
+            read.contactedNodes().addAll(result.nodes());
             PartitionStep.State state = Objects.requireNonNull(result.partitionState());
             recordVersion(partition, state.lastVersion());
             topologyEpoch = Math.max(topologyEpoch, result.topologyEpoch());

@@ -13,7 +13,9 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.routing.CommitPausePolicy;
 import io.arcstore.routing.ReadAttempt;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -33,6 +35,7 @@ final class ReadRound implements ReadMemory.Requester {
     private final Query query;
     private final ReplyChannel channel;
     private final BiConsumer<Response, Runnable> callback;
+    private final Set<String> contactedNodes = new LinkedHashSet<>();
     private long reservedBytes;
     private Runnable releaseAction = () -> {};
     private int attemptIndex;
@@ -101,9 +104,7 @@ final class ReadRound implements ReadMemory.Requester {
         }
         // A long scan would pause commits for long, so it first tries without a commit pause.
         boolean expectsSinglePartition = attemptIndex == 0 && Scan.isOneLongScan(query.scans());
-        AttemptListener listener = new AttemptListener();
-        new ReadAttempt(listener.access, reservedBytes, listener)
-                .start(query.scans(), partitions, expectsSinglePartition);
+        new AttemptListener().attempt.start(query.scans(), partitions, expectsSinglePartition);
     }
 
     private final class AttemptListener implements ReadAttempt.Listener {
@@ -115,12 +116,14 @@ final class ReadRound implements ReadMemory.Requester {
                 query.root(),
                 context.random().nextLong(),
                 commitPausePolicy.getPauseNanos(attemptIndex, isSequential));
+        private final ReadAttempt attempt = new ReadAttempt(access, reservedBytes, this);
 
         @Override
         public void onSnapshot(List<ScanResult> results, List<String> nodes) {
             recordDuration();
             context.counters().add(Counter.SEALED_SCANS_SKIPPED, access.getSkippedScanCount());
-            List<String> allNodes = Stream.concat(Stream.of(context.nodeId()), nodes.stream())
+            contactedNodes.addAll(nodes);
+            List<String> allNodes = Stream.concat(Stream.of(context.nodeId()), contactedNodes.stream())
                     .distinct()
                     .toList();
             callback.accept(
@@ -129,6 +132,7 @@ final class ReadRound implements ReadMemory.Requester {
 
         @Override
         public void onConflict() {
+            contactedNodes.addAll(attempt.getNodes());
             context.counters().increment(Counter.CROSS_ARC_READ_CONFLICTS);
             recordDuration();
             repeatAttempt();
@@ -136,6 +140,7 @@ final class ReadRound implements ReadMemory.Requester {
 
         @Override
         public void onRefusal(Response.ErrorResponse errorResponse) {
+            contactedNodes.addAll(attempt.getNodes());
             recordDuration();
             if (errorResponse.code() == ErrorCode.STALE_EPOCH) {
                 repeatAttempt();
