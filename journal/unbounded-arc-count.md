@@ -21,3 +21,17 @@ The counts of `split`, the factor and the weights already had limits.
 **Tests.** `ArcLimitTest`; all six cases failed before.
 
 **Cost.** Beyond about 250 GiB of JSON on one node, arcs are larger than 1 GiB.
+
+## A cluster that already has too many arcs
+
+Release 0.3.0 left three nodes with 15,360 arcs. With the limit they stayed within the heap, but did not serve: thousands of elections delayed the heartbeats, and each lost peer reset their backoff.
+`ReplicaRegistry` now ticks at most 256 replicas every 10 ms (`IdleArcsTest.aNodeSpreadsItsElectionsOverSeveralTicks`). A node with more busy replicas than that checks their timers less often.
+
+Single runs, with all nodes on three shared cores:
+
+| Restart | `--memory` | Without the bound on ticks | With it |
+|---|---|---|---|
+| Processes | 512m | 146 leaders after 75 s | All ready after 98 s, with all 30,000 documents. An export did not end within 60 s. |
+| Processes | 2g | A complete export | A complete export |
+| All machines | 512m | No controller after 100 s | The controller serves; some arcs do not after 6 minutes |
+| All machines | 2g | Not run | 11,200 leaders after 3 minutes, and rising |
