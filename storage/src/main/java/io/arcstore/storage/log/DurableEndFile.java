@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class DurableEndFile implements AutoCloseable {
     static final String NAME = "durable-end";
 
-    private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
+    private static final int SEQUENCE_OFFSET = 2 * Long.BYTES;
+    private static final int CHECKSUM_OFFSET = 3 * Long.BYTES;
 
     private final Path file;
     private final DataDisk disk;
@@ -34,20 +35,34 @@ final class DurableEndFile implements AutoCloseable {
 
     /** Returns the offset for the segment with {@code salt}, or 0 if none is known. */
     long readOffset(long salt) {
+        ByteBuffer content = readValidBlock();
+        return content != null && content.getLong(0) == salt ? content.getLong(Long.BYTES) : 0;
+    }
+
+    /** Returns the sequence number of a segment that the manifest has named, or 0 if none is known. */
+    long readSequence() {
+        ByteBuffer content = readValidBlock();
+        return content == null ? 0 : content.getLong(SEQUENCE_OFFSET);
+    }
+
+    private @Nullable ByteBuffer readValidBlock() {
         ByteBuffer content;
         try (InputStream input = Files.newInputStream(file)) {
             content = ByteBuffer.wrap(input.readNBytes(block.capacity()));
         } catch (IOException _) {
-            return 0;
+            return null;
         }
         boolean isValid =
                 content.capacity() == block.capacity() && content.getInt(CHECKSUM_OFFSET) == computeChecksum(content);
-        return isValid && content.getLong(0) == salt ? content.getLong(Long.BYTES) : 0;
+        return isValid ? content : null;
     }
 
     /** The new content survives the process at once, and a power loss after {@link #syncFile}. */
-    void writeOffset(long salt, long offset) throws IOException {
-        block.putLong(0, salt).putLong(Long.BYTES, offset).putInt(CHECKSUM_OFFSET, computeChecksum(block));
+    void writeOffset(long sequence, long salt, long offset) throws IOException {
+        block.putLong(0, salt)
+                .putLong(Long.BYTES, offset)
+                .putLong(SEQUENCE_OFFSET, sequence)
+                .putInt(CHECKSUM_OFFSET, computeChecksum(block));
         disk.runWithSpace(() -> {
             if (channel == null) {
                 channel = SegmentFiles.openChannel(file);

@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * A segment enters the manifest after its header is durable and before it holds a record. It leaves the manifest before
  * it is recycled. So a crash at any step leaves only files outside the manifest, whose contents do not matter.
  *
- * <p>A lost manifest is rebuilt from the file names. That may add released segments, which hold only older records.
+ * <p>A lost manifest is rebuilt from the file names and the {@link DurableEndFile}. That may add released segments,
+ * which hold only older records.
  */
 public final class SegmentFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
@@ -86,7 +87,7 @@ public final class SegmentFiles {
             if (!sequences.isEmpty()) {
                 LOGGER.warn("Rebuilt the damaged or missing manifest of the log in {}", directory);
                 firstSequence = sequences.first();
-                lastSequence = sequences.last();
+                lastSequence = Math.max(sequences.last(), new DurableEndFile(directory, disk).readSequence());
             }
             writeManifest();
         }

@@ -124,7 +124,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             writtenBytes.set(files.sumLiveBytes());
             segment = files.createSegment(files.replaySegments(listener));
             // This allocates the file while the disk has room.
-            durableEnd.writeOffset(segment.getSalt(), segment.getEndOffset());
+            durableEnd.writeOffset(files.getLastSequence(), segment.getSalt(), segment.getEndOffset());
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -242,7 +242,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             current.commitGroup(group.records().stream()
                     .map(record -> ByteBufUtil.getBytes(record, 0, record.readableBytes(), false))
                     .toList());
-            durableEnd.writeOffset(current.getSalt(), current.getEndOffset());
+            durableEnd.writeOffset(files.getLastSequence(), current.getSalt(), current.getEndOffset());
             writtenBytes.addAndGet(current.getEndOffset() - startOffset);
         }
         dispatcher.dispatchCallback(() -> group.callbacks().forEach(Runnable::run));

@@ -247,6 +247,17 @@ class SegmentLogStoreTest extends LogStoreContract {
     }
 
     @Test
+    void missingLastSegmentIsReportedWithoutTheManifest() throws IOException {
+        List<String> expected = replaceByLoss(writeOneGroupPerRecord(17), 14, 17);
+        crashLog();
+        Files.delete(listSegments().getLast());
+        Files.delete(directory.resolve("manifest"));
+
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+        assertThat(restartAndListEvents()).isEqualTo(expected);
+    }
+
+    @Test
     void segmentLeftByAnInterruptedStartIsIgnored() throws IOException {
         List<String> records = writeOneGroupPerRecord(2);
         crashLog();
