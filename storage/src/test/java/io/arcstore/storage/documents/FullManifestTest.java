@@ -12,6 +12,7 @@ import io.arcstore.storage.common.DurableFiles;
 import io.arcstore.storage.space.BallastFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -22,9 +23,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDBException;
 
-/** The store has no ballast, and the disk lacks the space for a flush or for its record in the manifest. */
+/** No ballast is available, and the disk lacks the space for a flush, a compaction or a record in the manifest. */
 class FullManifestTest {
     private static final int PAGE_BYTES = 4096;
 
@@ -79,8 +81,63 @@ class FullManifestTest {
         }
     }
 
+    /** Deletes free nothing without a compaction. */
+    @Test
+    @Timeout(120)
+    @ExpectedFailure("(?s)the compaction without a free inode.*No space left")
+    void compactionGetsInodesFromTheBallast() throws Exception {
+        mountSmallDisk();
+        try (ModelledStore store = new ModelledStore(directory)) {
+            store.writeLastLevelTable(100);
+            RocksDatabase database = store.getStore().getDatabase();
+            assertThat(directory.resolve("ballast-inodes")).isNotEmptyDirectory();
+            List<FileChannel> openFiles = takeFreeInodes();
+
+            Throwable failure;
+            try (CompactRangeOptions options = new CompactRangeOptions()) {
+                options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+                int attemptCount = 0;
+                do {
+                    failure = catchThrowable(
+                            () -> database.rocks().compactRange(database.documents(), null, null, options));
+                } while (failure != null && ++attemptCount < 3);
+            }
+
+            for (FileChannel file : openFiles) {
+                file.close();
+            }
+            DurableFiles.deleteDirectory(directory.resolve("fillers"));
+            assertThat(failure).as("the compaction without a free inode").isNull();
+        } finally {
+            unmountDisk();
+        }
+    }
+
     private void mountSmallDisk() throws IOException, InterruptedException {
         assumeTrue(runCommand("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", directory.toString()), "needs root");
+    }
+
+    /** Returns the tables, copies and sidecars as open files, whose deletion frees no inode. */
+    private List<FileChannel> takeFreeInodes() throws IOException, InterruptedException {
+        assertThat(runCommand("mount", "-o", "remount,nr_inodes=500", directory.toString()))
+                .isTrue();
+        List<Path> files = new ArrayList<>(DurableFiles.listFiles(directory, "*.sst"));
+        files.addAll(DurableFiles.listFiles(directory.resolve("copies"), "*"));
+        List<FileChannel> openFiles = new ArrayList<>();
+        for (Path file : files) {
+            try {
+                openFiles.add(FileChannel.open(file));
+            } catch (NoSuchFileException _) {
+                // The store has deleted it, so a filler takes its inode.
+            }
+        }
+        Path fillerDirectory = Files.createDirectory(directory.resolve("fillers"));
+        assertThatIOException().isThrownBy(() -> {
+            while (true) {
+                Files.createTempFile(fillerDirectory, "", "");
+            }
+        });
+        return openFiles;
     }
 
     private void unmountDisk() throws IOException, InterruptedException {
