@@ -116,7 +116,7 @@ final class ClusterJoiner implements AutoCloseable {
     }
 
     /** Asks each seed at most once whether this member may still run. */
-    private void checkSeeds(Topology stored) {
+    void checkSeeds(Topology stored) {
         List<String> seeds = listOtherAddresses(configuration.seeds().stream());
         List<String> refusals = new ArrayList<>();
         for (String seed : seeds) {

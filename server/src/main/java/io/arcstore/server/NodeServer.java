@@ -123,11 +123,19 @@ final class NodeServer implements AutoCloseable {
     private Node recoverNode(NodePorts ports) {
         node = new Node(configuration.member().id(), NodeOptions.createDefault(configuration.heapBytes()), ports);
         network.attachNode(node);
-        node.start(joiner::checkIdentity);
+        node.start(this::validateStart);
         node.addTopologyListener(() -> loop.defer(this::stopIfRemoved));
 
         historyProber.start(node);
         return node;
+    }
+
+    /** Only a start that could replace the watermark of another data directory waits for the seeds, because they can be slow. */
+    private void validateStart(Topology stored) {
+        joiner.checkIdentity(stored);
+        if (restartMemory.mayBelongToAnotherDirectory(stored.getClusterId())) {
+            joiner.checkSeeds(stored);
+        }
     }
 
     private void stopIfRemoved() {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +64,22 @@ class NodeRunnerTest {
     }
 
     @Test
+    void copyThatItsSeedRefusesChangesNeitherTheWatermarkNorTheLog(@TempDir Path seedDirectory) throws Exception {
+        Member seedMember = TestNodes.createMembers(2).stream()
+                .filter(candidate -> !candidate.address().equals(member.address()))
+                .findFirst()
+                .orElseThrow();
+        TestNode seed = new TestNode(seedMember, seedDirectory, List.of(), "another-root-token-of-the-test");
+        // A copy differs from its original in the change time of this file.
+        Files.setLastModifiedTime(directory.resolve("identity"), FileTime.fromMillis(0));
+        try {
+            assertRefusalChangesNothing(member, "cannot join through", seedMember.address());
+        } finally {
+            seed.stopNode();
+        }
+    }
+
+    @Test
     void nodeRestartsEmptyAfterASecondLossOfItsStore(@TempDir Path removed) throws Exception {
         Path documents = directory.resolve("stores/documents");
         Files.move(documents, removed.resolve("documents"));
@@ -91,11 +108,12 @@ class NodeRunnerTest {
         node.getClient().put("users/1", new byte[] {'1'});
     }
 
-    private void assertRefusalChangesNothing(Member refusedMember, String expectedMessage) throws IOException {
+    private void assertRefusalChangesNothing(Member refusedMember, String expectedMessage, String... seeds)
+            throws IOException {
         byte[] watermark = Files.readAllBytes(watermarkFile);
         List<Path> logFiles = DurableFiles.listFiles(directory.resolve("stores/log"), "*");
 
-        assertThatThrownBy(TestNode.createRunner(refusedMember, directory, List.of(), TestNode.TOKEN)::runNode)
+        assertThatThrownBy(TestNode.createRunner(refusedMember, directory, List.of(seeds), TestNode.TOKEN)::runNode)
                 .hasMessageContaining(expectedMessage);
 
         assertThat(watermarkFile).hasBinaryContent(watermark);

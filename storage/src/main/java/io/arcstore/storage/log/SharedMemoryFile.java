@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,19 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     public Path getFile(String clusterId) {
         return directory.resolve(UUID.nameUUIDFromBytes((clusterId + "\n" + nodeId).getBytes(UTF_8))
                 .toString());
+    }
+
+    /** Returns whether a watermark exists that is not bound to this data directory. It must precede {@link #takeWatermark}. */
+    public boolean mayBelongToAnotherDirectory(String clusterId) {
+        try {
+            if (!isDirectoryOwned()) {
+                return false;
+            }
+            byte[] bytes = Arrays.copyOf(Files.readAllBytes(getFile(clusterId)), FILE_BYTES);
+            return ByteBuffer.wrap(bytes).getLong(CHANGE_TIME_OFFSET) != readChangeNanos();
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     @Override
