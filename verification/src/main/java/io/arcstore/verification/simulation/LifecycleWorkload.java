@@ -11,6 +11,7 @@ import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.RandomSource;
+import io.arcstore.verification.simulation.environment.SimulatedDisk;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -62,15 +63,41 @@ final class LifecycleWorkload {
         }
         holds.values().forEach(MessageHold::release);
         calls.forEach(Reply::awaitCompletion);
+        restartAfterParentMovesAway();
+    }
+
+    /** Restarts the owners of a child arc whose parent they have deleted, before any of them has flushed the split. */
+    private void restartAfterParentMovesAway() {
+        List<String> owners = getArc().owners();
+        List<String> candidateIds = listCandidateIds();
+        if (candidateIds.size() < owners.size()) {
+            return;
+        }
+        for (String nodeId : owners) {
+            SimulatedDisk disk = cluster.getNode(nodeId).getProcess().getDisk();
+            disk.setStoreHung(true);
+            disk.dropAllUnsyncedWritesOnCrash();
+        }
+        cluster.getOperator().requestRangeSplit(root + "/profile/child").awaitCompletion();
+        cluster.runFor(SECOND);
+        cluster.getOperator()
+                .requestMove(arcId, candidateIds.subList(0, owners.size()))
+                .awaitCompletion();
+        cluster.runFor(random.drawLogUniform(SECOND, 4 * SECOND));
+        restartNodes(owners.stream().map(cluster::getNode).toList());
+    }
+
+    private List<String> listCandidateIds() {
+        return cluster.getTopology().getCluster().members().stream()
+                .filter(member -> !member.isLeaving() && !getArc().owners().contains(member.id()))
+                .map(Member::id)
+                .toList();
     }
 
     /** Moves the arc off the target, or back to it. */
     private void moveArc() {
         List<String> owners = new ArrayList<>(getArc().owners());
-        List<String> candidateIds = cluster.getTopology().getCluster().members().stream()
-                .filter(member -> !member.isLeaving() && !owners.contains(member.id()))
-                .map(Member::id)
-                .toList();
+        List<String> candidateIds = listCandidateIds();
         if (candidateIds.contains(target.getId())) {
             owners.set(random.nextInt(owners.size()), target.getId());
         } else if (!candidateIds.isEmpty() && owners.contains(target.getId())) {
