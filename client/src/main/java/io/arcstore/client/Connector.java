@@ -64,8 +64,10 @@ final class Connector implements AutoCloseable {
     /** Attaches {@code connection} to a new socket on the loop of {@code template}, or closes it. Neither happens before this method returns. */
     void openSocket(String address, Bootstrap template, NodeConnection connection) {
         Executor eventLoop = template.config().group();
-        CompletableFuture.supplyAsync(
-                        () -> new Target(Addresses.resolveAddress(address), tls == null ? null : tls.loadContext()),
+        // Unlike supplyAsync, a dependent stage does not throw the rejection by a closed resolver at the caller.
+        CompletableFuture.completedFuture(address)
+                .thenApplyAsync(
+                        remote -> new Target(Addresses.resolveAddress(remote), tls == null ? null : tls.loadContext()),
                         resolver)
                 .thenAcceptAsync(target -> connectSocket(target, template, connection), eventLoop)
                 .exceptionallyAsync(

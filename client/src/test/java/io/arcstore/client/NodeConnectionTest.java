@@ -9,6 +9,7 @@ import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.routing.Router;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -37,6 +38,15 @@ class NodeConnectionTest {
         channel.writeInbound(Unpooled.wrappedBuffer(Frames.HELLO_REPLY.encode(new HelloReply.Accepted("n1", 6))));
         channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
         router.callNode(ADDRESS, new Request.GetNodeStatus(), TimeUnit.SECONDS.toNanos(3), response -> {});
+    }
+
+    @Test
+    void closedConnectorClosesTheConnectionInsteadOfThrowing() {
+        Connector connector = new Connector(ClientOptions.of(List.of(ADDRESS), "secret"));
+        connector.close();
+        connector.openSocket(ADDRESS, new Bootstrap().group(channel.eventLoop()), connection);
+        channel.runPendingTasks();
+        assertThat(channel.isOpen()).isFalse();
     }
 
     @Test
