@@ -44,15 +44,15 @@ abstract class AnyNodeCall extends Call {
     /** Handles a response that is not a refusal. It either finishes the call or calls {@link #skipPeer}. */
     abstract void onResult(Peer peer, Response response);
 
-    /** Returns whether a refusal of the token may come from a seed whose address now belongs to another cluster. */
-    boolean isClusterUnknown() {
-        return false;
+    /** Returns whether one refusal of the token ends the call, so that a lagging node cannot overrule a revocation. */
+    boolean isTokenRefusalFinal() {
+        return true;
     }
 
     @Override
     final long advance(long nowNanos) {
         if (tokenRefusal != null
-                && (!isClusterUnknown()
+                && (isTokenRefusalFinal()
                         || (hasAskedAllPeers && pendingAttempts.isEmpty())
                         || nowNanos - tokenRefusalNanos >= OTHER_SEEDS_TIMEOUT_NANOS)) {
             fail(tokenRefusal);

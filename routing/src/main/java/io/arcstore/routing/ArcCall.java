@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A call to an arc. Each attempt is built from the newest descriptor, and each response improves the routes. */
@@ -22,6 +23,7 @@ abstract class ArcCall extends Call {
     private final Consumer<ArcReply> callback;
     private final List<String> contactedNodes = new ArrayList<>(2);
     private @Nullable Arc lastArc;
+    private List<Peer> tokenRefusers = List.of();
     private boolean hasUnansweredAttempt;
     private @Nullable String lastProblem;
 
@@ -113,7 +115,8 @@ abstract class ArcCall extends Call {
         Arc arc = Objects.requireNonNull(attempt.arc);
         Route route = context.table().getRoute(arc);
         recordContact(attempt.peer);
-        if (response instanceof Response.ErrorResponse errorResponse) {
+        if (response instanceof Response.ErrorResponse received) {
+            Response.ErrorResponse errorResponse = deferTokenRefusal(attempt.peer, arc, received);
             learnProgress(attempt, route, errorResponse.topologyEpoch(), errorResponse.appliedIndex(), nowNanos);
             learnRoutes(attempt, route, errorResponse);
             hasUnansweredAttempt |= errorResponse.code() == ErrorCode.OUTCOME_UNKNOWN;
@@ -168,6 +171,19 @@ abstract class ArcCall extends Call {
         }
         String message = "no result from " + name + " on " + arc.owners() + " " + cause;
         complete(arc, Response.ErrorResponse.of(code, lastProblem == null ? message : message + "; " + lastProblem));
+    }
+
+    /** A node that a rotation skipped refuses the valid root token, so it counts as unavailable until a majority of the owners agrees. */
+    private Response.ErrorResponse deferTokenRefusal(Peer peer, Arc arc, Response.ErrorResponse errorResponse) {
+        if (errorResponse.code() != ErrorCode.UNAUTHENTICATED) {
+            return errorResponse;
+        }
+        tokenRefusers = Stream.concat(tokenRefusers.stream(), Stream.of(peer))
+                .distinct()
+                .toList();
+        return tokenRefusers.size() > arc.owners().size() / 2
+                ? errorResponse
+                : Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, errorResponse.message());
     }
 
     private boolean isLastArc(Arc arc) {

@@ -39,12 +39,13 @@ record IntervalCapture(
     void startAttempt(int attemptIndex) {
         List<Arc> arcs = context.table().findCovering(interval);
         if (attemptIndex == MAX_ATTEMPTS) {
-            onFailure.accept(new ArcstoreException(
-                    ErrorCode.UNAVAILABLE,
-                    arcs == null
-                            ? "epoch " + context.table().getEpoch() + " lacks some partitions of a split"
-                            : "the partitions of a split root changed during " + MAX_ATTEMPTS
-                                    + " attempts to capture them"));
+            onFailure.accept(
+                    new ArcstoreException(
+                            ErrorCode.UNAVAILABLE,
+                            arcs == null
+                                    ? "epoch " + context.table().getEpoch() + " lacks some partitions of a split"
+                                    : "the partitions of a split root changed during " + MAX_ATTEMPTS
+                                            + " attempts to capture them; the round trip to their leaders must be below 256 ms"));
             return;
         }
         Runnable retry = () -> startAttempt(attemptIndex + 1);

@@ -45,7 +45,10 @@ final class SubringPlan {
                 : CursorCodec.decode(getCursorKind(subring), position, subring.cursor(), 1);
         this.resumePosition = payload.length == 1 ? position : appendSuffix(position, payload);
         this.ownScan = payload[0] == BEFORE_OWN_DOCUMENT ? Scan.ofDocument(position) : null;
-        this.descendantScan = selectsDescendants(subring) ? createDescendantScan(coordinate, rootDepths) : null;
+        this.descendantScan =
+                selectsDescendants(subring) || (subring.depth() > 0 && !rootDepths.isAboveRoot(coordinate))
+                        ? createDescendantScan(coordinate, rootDepths)
+                        : null;
     }
 
     static boolean selectsDescendants(Subring subring) {
@@ -78,6 +81,9 @@ final class SubringPlan {
             return new SubringResult(subring.path(), documents, null);
         }
         Position last = resumePosition;
+        if (subring.limit() == 0 && !descendants.documents().isEmpty()) {
+            return new SubringResult(subring.path(), documents, encodeCursor(AFTER_OWN_DOCUMENT, last));
+        }
         for (StoredDocument stored : descendants.documents()) {
             documents.add(new Document(stored));
             last = stored.position();
@@ -95,7 +101,9 @@ final class SubringPlan {
                 : encodeChild(coordinate, subring.before(), rootDepths);
         int maxSegmentCount =
                 (int) Math.min((long) coordinate.segments().size() + subring.depth(), Limits.MAX_COORDINATE_SEGMENTS);
-        Scan scan = new Scan(new Interval(start, end), subring.isDescending(), subring.limit(), maxSegmentCount);
+        // With a limit of 0, one descendant is read to tell whether the result needs a cursor.
+        Scan scan = new Scan(
+                new Interval(start, end), subring.isDescending(), Math.max(1, subring.limit()), maxSegmentCount);
         if (!resumePosition.equals(position)) {
             scan = scan.withInterval(
                     scan.continueAfter(resumePosition).interval().intersect(scan.interval()));

@@ -39,9 +39,10 @@ final class TopologyCall extends AnyNodeCall {
         return table.createTopologyRequest();
     }
 
+    /** The refusal may come from a seed of another cluster, or from a node that a rotation skipped. */
     @Override
-    boolean isClusterUnknown() {
-        return table.findTopology() == null;
+    boolean isTokenRefusalFinal() {
+        return false;
     }
 
     @Override
@@ -49,7 +50,7 @@ final class TopologyCall extends AnyNodeCall {
         if (!(response instanceof Response.TopologyResult result)) {
             return;
         }
-        if (isClusterUnknown()) {
+        if (table.findTopology() == null) {
             dispatcher.finish(this);
             long timeoutNanos = Math.min(OTHER_SEEDS_TIMEOUT_NANOS, (deadlineNanos - dispatcher.getNanos()) / 2);
             new SeedComparison(dispatcher, table, peer, Topology.create(result.delta()), onSuccess, onFailure)

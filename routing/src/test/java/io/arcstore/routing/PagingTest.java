@@ -70,6 +70,20 @@ class PagingTest {
     }
 
     @Test
+    void limitOfZeroHasACursorExactlyIfDescendantsFollow() {
+        SubringResult result = readSubrings(Subring.of("").withLimit(0)).get(0);
+        assertThat(listCoordinates(result.documents())).containsExactly(ORDERS);
+        assertThat(listCoordinates(readSubrings(Subring.of("").withLimit(1).withCursor(result.cursor()))
+                        .get(0)
+                        .documents()))
+                .containsExactly(ORDERS + "/1");
+        assertThat(readSubrings(Subring.of("").withLimit(0).withAfter("40"))
+                        .get(0)
+                        .cursor())
+                .isNull();
+    }
+
+    @Test
     void boundsAreExclusiveAndNumeric() {
         SubringResult result =
                 readSubrings(Subring.of("").withAfter("8").withBefore("11")).get(0);

@@ -75,7 +75,7 @@ class WriteOutcomeTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"DRAINING", "OVERLOADED", "DISK_FULL", "UNAUTHENTICATED"})
+    @EnumSource(names = {"DRAINING", "OVERLOADED", "DISK_FULL"})
     void refusalOfTheOnlyAttemptIsReported(ErrorCode code) {
         Completion<Long> write = fixture.startWrite(PUT);
         fixture.sendResponse(fixture.takeRequest("n1"), Response.ErrorResponse.of(code, ""));

@@ -124,6 +124,15 @@ public final class JsonReader {
         return parser.getLongValue();
     }
 
+    /** Returns the digits of a non-negative integer of any size. */
+    public String readDigits() {
+        requireType(
+                parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+                        && !parser.getString().startsWith("-"),
+                "an integer from 0");
+        return parser.getString();
+    }
+
     public boolean readBoolean() {
         requireType(parser.currentToken().isBoolean(), "true or false");
         return parser.getBooleanValue();

@@ -92,7 +92,7 @@ public record ReadRequest(String coordinate, List<Subring> subrings) {
     }
 
     private static @Nullable String readBound(JsonReader reader) {
-        return reader.isNumber() ? Long.toString(reader.readLong(0, Long.MAX_VALUE)) : readNullableString(reader);
+        return reader.isNumber() ? reader.readDigits() : readNullableString(reader);
     }
 
     private static @Nullable String readNullableString(JsonReader reader) {

@@ -1,0 +1,55 @@
+package io.arcstore.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Interval;
+import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.protocol.BackupRequest;
+import io.arcstore.protocol.Response;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Captures two arcs whose versions advance whenever their commits are not paused. */
+class DistantCaptureTest {
+    @Test
+    void nearClientCapturesAWrittenSplitRoot() {
+        verifyCapture(80);
+    }
+
+    @Test
+    @ExpectedFailure("changed during 20 attempts")
+    void distantClientCapturesAWrittenSplitRoot() {
+        verifyCapture(300);
+    }
+
+    private static void verifyCapture(int roundTripMillis) {
+        RouterFixture fixture = new RouterFixture();
+        List<Arc> arcs = RouterFixture.splitArc("sellers/1/orders/5", 5);
+        Map<Long, Long> versions = new HashMap<>();
+        Map<Long, Long> pauseEndNanos = new HashMap<>();
+        fixture.requestListener = sent -> {
+            if (!sent.node().equals("n1")) {
+                return;
+            }
+            BackupRequest.CaptureArc capture = (BackupRequest.CaptureArc) sent.request();
+            if (fixture.getNanos() >= pauseEndNanos.getOrDefault(capture.arcId(), Long.MIN_VALUE)) {
+                versions.merge(capture.arcId(), 1L, Long::sum);
+            }
+            pauseEndNanos.put(capture.arcId(), fixture.getNanos() + capture.commitPauseNanos());
+            Response response = capture.extent().equals(RouterFixture.ARC.extent())
+                    ? RouterFixture.createStaleEpoch(arcs)
+                    : new Response.PartitionResult(versions.get(capture.arcId()), List.of("n1"), List.of(), "n1");
+            fixture.schedule(
+                    TimeUnit.MILLISECONDS.toNanos(roundTripMillis), () -> fixture.sendResponse(sent, response));
+        };
+        var capture = new RouterFixture.Completion<List<CapturedArc>>();
+        fixture.router.captureInterval(
+                Interval.ALL, true, 0, RouterFixture.TIMEOUT_NANOS, capture.results()::add, capture.failures()::add);
+        fixture.advanceMillis(30_000);
+        assertThat(capture.getResult()).hasSize(2);
+    }
+}
