@@ -1,6 +1,8 @@
 // The read-only dashboard. Text from the cluster enters the page only as text nodes.
 
 const MIN_POLL_INTERVAL_MILLIS = 2000;
+const STALE_AFTER_MILLIS = 5000;
+const REQUEST_TIMEOUT_MILLIS = 60000;
 const MAX_HOT_ROWS = 20;
 const MAX_MOVE_ROWS = 200;
 const MAX_DOCUMENT_CHARACTERS = 20000;
@@ -13,6 +15,7 @@ const compareText = new Intl.Collator('en', {numeric: true}).compare;
 const countFormat = new Intl.NumberFormat('en', {maximumFractionDigits: 0});
 const formatCount = count => (Number.isNaN(count) ? '–' : countFormat.format(count));
 const sumValues = (items, getValue) => items.reduce((total, item) => total + getValue(item), 0);
+const formatState = node => (node.isDrained && node.state !== 'drained' ? `${node.state}, drained` : node.state);
 const getLoad = item => item.readRate + item.writeRate || 0;
 
 const RATE_COLUMNS = [
@@ -27,7 +30,7 @@ const NODE_COLUMNS = [
   {
     title: 'State',
     getValue: node => -STATES_BY_SEVERITY.indexOf(node.state),
-    render: node => createElement('span', node.state, node.state),
+    render: node => createElement('span', node.state, formatState(node)),
   },
   {title: 'Epoch', getValue: node => (node.is_reachable ? node.epoch : NaN), format: formatCount},
   ...RATE_COLUMNS,
@@ -141,7 +144,7 @@ function renderZones() {
   const createTile = node => {
     const tile = createElement('button', `tile ${node.state} ${node.isDrained ? 'drained' : ''}`, node.id);
     tile.style.setProperty('--load', `${(100 * getLoad(node)) / maxLoad}%`);
-    tile.title = `${node.address}: ${node.state}, ${formatCount(getLoad(node))} requests/s`;
+    tile.title = `${node.address}: ${formatState(node)}, ${formatCount(getLoad(node))} requests/s`;
     tile.onclick = () => {
       getElement('filter').value = node.id;
       renderNodes();
@@ -204,7 +207,7 @@ function renderHotArcs() {
 function renderNodes() {
   const filter = getElement('filter').value.trim();
   const namedNode = cluster.nodes.find(node => node.id === filter);
-  const nodes = namedNode ? [namedNode] : cluster.nodes.filter(node => `${node.id} ${node.zone} ${node.state}`.includes(filter));
+  const nodes = namedNode ? [namedNode] : cluster.nodes.filter(node => `${node.id} ${node.zone} ${formatState(node)}`.includes(filter));
   nodes.sort((...pair) => {
     const [first, second] = pair.map(sortColumn.getValue);
     return typeof first === 'string' ? compareText(first, second) : (second || 0) - (first || 0);
@@ -220,7 +223,10 @@ function renderNodes() {
 }
 
 async function fetchResource(path) {
-  const response = await fetch(path, {headers: {Authorization: `Bearer ${sessionStorage.getItem('token')}`}});
+  const response = await fetch(path, {
+    headers: {Authorization: `Bearer ${sessionStorage.getItem('token')}`},
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+  });
   if (!response.ok) {
     const {error, message} = await response.json();
     throw Object.assign(new Error(`${error}: ${message}`), {status: response.status});
@@ -228,7 +234,13 @@ async function fetchResource(path) {
   return response;
 }
 
+function markStale(reason) {
+  getElement('error').textContent = reason;
+  getElement('cluster').className = 'stale';
+}
+
 async function pollStatus() {
+  const staleTimer = setTimeout(markStale, STALE_AFTER_MILLIS, 'The gateway has not answered the status request yet');
   const startMillis = performance.now();
   try {
     cluster = addDerivedFields(await (await fetchResource('v1/status?arcs=true')).json(), cluster);
@@ -238,12 +250,12 @@ async function pollStatus() {
     getElement('updated').textContent = `Updated ${new Date().toLocaleTimeString()}`;
     Object.assign(getElement('cluster'), {hidden: false, className: ''});
   } catch (failure) {
-    getElement('error').textContent = failure.message;
-    getElement('cluster').className = 'stale';
+    markStale(failure.message);
     if (failure.status === 401 || failure.status === 403) {
       sessionStorage.removeItem('token');
     }
   }
+  clearTimeout(staleTimer);
   // A status request reaches every node, so a slow one lowers the polling rate.
   schedulePoll(Math.max(MIN_POLL_INTERVAL_MILLIS, 3 * (performance.now() - startMillis)));
 }
@@ -262,6 +274,8 @@ function schedulePoll(delayMillis) {
 
 async function lookUpCoordinate(coordinate) {
   const lookupNumber = ++lookupCount;
+  getElement('location').replaceChildren();
+  getElement('document').textContent = 'Loading…';
   const segments = coordinate.split('/');
   let arcs = [];
   let text;

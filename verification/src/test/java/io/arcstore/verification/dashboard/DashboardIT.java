@@ -101,6 +101,35 @@ class DashboardIT {
         assertThat(getTexts("i")).isEmpty();
     }
 
+    @Test
+    void silentGatewayLeavesNoOldDataAsCurrent() throws Exception {
+        openDashboard("", "12345");
+        submitText("token", TOKEN);
+        awaitText("#summary", "259 of 260");
+        submitText("coordinate", "users/1");
+        awaitText("#document", "12345");
+
+        browser.executeScript("window.fetch = () => new Promise(() => {})");
+        submitText("coordinate", "2");
+        assertThat(getTexts("#document, #location td")).containsExactly("Loading…");
+        awaitText("#error", "has not answered");
+        assertThat(getTexts("main.stale")).hasSize(1);
+    }
+
+    @Test
+    void unreachableNodeKeepsItsDrainedMark() throws Exception {
+        openDashboard("", "1");
+        browser.executeScript("""
+        const fetchOriginal = window.fetch;
+        window.fetch = async (...request) =>
+          Response.json({...await (await fetchOriginal(...request)).json(), drained_nodes: [arguments[0]]});
+        """, SyntheticCluster.UNREACHABLE_NODE);
+        submitText("token", TOKEN);
+        awaitText("#summary", "259 of 260");
+        submitText("filter", "drained");
+        assertThat(getTexts("#nodes td span")).containsExactly("unreachable, drained");
+    }
+
     private void openDashboard(String zonePrefix, String document) throws IOException {
         gateway = new Gateway(
                 GatewayOptions.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null),

@@ -1,0 +1,9 @@
+# The dashboard showed old data as current
+
+An earlier report named a paused gateway, a slow look-up, and an unreachable node without its drained mark.
+
+**Cause.** The page changed only when a request ended, and requests had no timeout. The table showed one state for each node.
+
+**Fix.** The page is marked after 5 s without an answer, and a request ends after 60 s. A look-up clears the previous result first. The table and its filter include the drained mark.
+
+**Tests.** `DashboardIT`.
