@@ -8,6 +8,7 @@ import io.arcstore.cli.admin.SplitCommand;
 import io.arcstore.cli.admin.TokenCommand;
 import io.arcstore.cli.cluster.DemoCommand;
 import io.arcstore.cli.console.Failures;
+import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.cli.data.BackupCommand;
 import io.arcstore.cli.data.DeleteCommand;
 import io.arcstore.cli.data.ExportCommand;
@@ -67,7 +68,12 @@ public final class Main {
         // unreachable.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        System.exit(createCommandLine(arguments).execute(arguments));
+        int exitCode = createCommandLine(arguments).execute(arguments);
+        if (exitCode == CommandLine.ExitCode.OK && System.out.checkError()) {
+            System.err.println("arcstore: IO_ERROR: " + OutputOptions.OUTPUT_FAILURE);
+            exitCode = CommandLine.ExitCode.SOFTWARE;
+        }
+        System.exit(exitCode);
     }
 
     /** Returns a parser for {@code arguments}. Registers only the command they name, since each one costs startup time. */

@@ -5,6 +5,7 @@ import io.arcstore.cli.cluster.Polling;
 import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.cli.security.CertificateAuthority;
 import io.arcstore.cli.security.Rotation;
+import io.arcstore.client.Addresses;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterFile;
@@ -21,9 +22,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -89,7 +92,7 @@ abstract class RotationCommand implements Callable<Integer> {
     final int requireLoadedFiles(List<String> skippedNodeIds) throws IOException {
         Path directory = getAuthorityDirectory();
         CertificateAuthority authority = CertificateAuthority.open(directory);
-        Response expected = new CredentialResponse.Fingerprint(authority.computeFingerprint());
+        String expected = authority.computeFingerprint();
         List<String> seeds = cluster.remote != null
                 ? cluster.remote.seeds
                 : ClusterFile.load(cluster.localDirectory).seeds();
@@ -102,14 +105,27 @@ abstract class RotationCommand implements Callable<Integer> {
                     .map(Member::id)
                     .filter(id -> !skippedNodeIds.contains(id))
                     .toList();
+            Map<String, Optional<String>> serialNumbers = new HashMap<>();
+            for (String id : nodeIds) {
+                serialNumbers.put(
+                        id,
+                        authority.findSerialNumber(
+                                Addresses.parseAddress(topology.getMember(id).address())
+                                        .getHostString()));
+            }
             List<String> pendingIds = new ArrayList<>(nodeIds);
             boolean isLoaded = Polling.waitUntil(LOAD_TIMEOUT, () -> {
                 Map<String, CompletableFuture<Response>> responses = pendingIds.stream()
                         .collect(Collectors.toMap(
                                 id -> id,
                                 id -> client.callNodeAsync(id, new CredentialRequest.GetFingerprint(), CALL_TIMEOUT)));
-                pendingIds.removeIf(
-                        id -> Objects.requireNonNull(responses.get(id)).join().equals(expected));
+                pendingIds.removeIf(id ->
+                        Objects.requireNonNull(responses.get(id)).join()
+                                        instanceof CredentialResponse.Fingerprint loaded
+                                && loaded.value().equals(expected)
+                                && (loaded.serialNumber() == null
+                                        || Objects.requireNonNull(serialNumbers.get(id)).stream()
+                                                .allMatch(issued -> issued.equals(loaded.serialNumber()))));
                 return pendingIds.isEmpty();
             });
             if (!isLoaded) {
@@ -122,7 +138,9 @@ abstract class RotationCommand implements Callable<Integer> {
         }
     }
 
-    @Command(name = "check", description = "Succeed if every node has loaded the current authorities and root tokens.")
+    @Command(
+            name = "check",
+            description = "Succeed if every node has loaded its current certificate, authorities and root tokens.")
     static final class Check extends RotationCommand {
         @Override
         public Integer call() throws IOException {
@@ -173,7 +191,13 @@ abstract class RotationCommand implements Callable<Integer> {
 
         private void prepareStep(Rotation rotation) throws IOException {
             Rotation.Step current = rotation.findStep();
-            if (step == current) {
+            if (step == Rotation.Step.ADD && current == step && rotation.isTokenOnly() != isTokenOnly) {
+                throw new ArcstoreException(
+                        ErrorCode.CONDITION_FAILED,
+                        "the rotation in progress was started " + (isTokenOnly ? "without" : "with")
+                                + " --token-only; complete it with switch and retire, then start another");
+            }
+            if (step == current || (step == Rotation.Step.RETIRE && rotation.isCompleted())) {
                 return;
             }
             if (current != step.findPrevious()) {

@@ -15,6 +15,7 @@ import io.arcstore.model.TokenText;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,12 +88,25 @@ public final class TokenCommand {
                 description = "Write the token to FILE, which only its owner can read, instead of printing it.")
         private @Nullable Path outputFile;
 
+        private @Nullable AccessToken createdToken;
+
         @Override
         int runCommand(ArcstoreClient client) throws IOException {
-            if (outputFile == null) {
-                printToken(client);
-            } else {
-                writeToken(client, outputFile);
+            try {
+                if (outputFile == null) {
+                    printToken(client);
+                } else {
+                    writeToken(client, outputFile);
+                }
+            } catch (IOException | UncheckedIOException failure) {
+                if (createdToken != null) {
+                    System.err.println("Revoking token '" + name + "', because the output failed.");
+                    ControllerCalls.call(
+                            client,
+                            new ControllerRequest.RevokeToken(createdToken.digest()),
+                            ControllerResponse.Committed.class);
+                }
+                throw failure;
             }
             return ExitCode.OK;
         }
@@ -127,6 +141,7 @@ public final class TokenCommand {
             long epoch = ControllerCalls.call(
                             client, new ControllerRequest.CreateToken(token), ControllerResponse.Committed.class)
                     .epoch();
+            createdToken = token;
             awaitEpoch(client, epoch);
             return TokenText.formatToken(epoch, secret);
         }

@@ -27,14 +27,14 @@ public record BackupDirectory(Path path) {
     private static final String MANIFEST_NAME = "manifest.json";
     private static final String CHECKSUMS_NAME = "SHA256SUMS";
 
-    /** Creates the directory, or takes an empty one, and makes it accessible only to its owner. */
+    /** Creates the directory, or takes one with at most {@code lost+found}, and makes it accessible only to its owner. */
     public void createDirectory() throws IOException {
         if (Files.exists(path) && !Files.isDirectory(path)) {
             throw new IOException(path + " is a file; a backup needs a new or empty directory");
         }
         DurableFiles.createDirectories(path);
         try (Stream<Path> entries = Files.list(path)) {
-            if (entries.findAny().isPresent()) {
+            if (entries.anyMatch(entry -> !(entry.endsWith("lost+found") && Files.isDirectory(entry)))) {
                 throw new IOException(path + " is not empty; a backup needs a new or empty directory");
             }
         }

@@ -2,6 +2,7 @@ package io.arcstore.cli.backup;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
@@ -79,9 +80,13 @@ final class PartCopy {
     }
 
     private ScanResult readDocuments(CapturedArc arc, Interval remaining, int limit) {
-        return client.callNode(arc.nodeId(), arc.createRead(remaining, limit), READ_TIMEOUT)
-                .requireType(Response.PartitionResult.class)
-                .results()
-                .getFirst();
+        Response response = client.callNode(arc.nodeId(), arc.createRead(remaining, limit), READ_TIMEOUT);
+        if (response instanceof Response.ErrorResponse && client.fetchTopology().findMember(arc.nodeId()) == null) {
+            throw new ArcstoreException(
+                    ErrorCode.UNAVAILABLE,
+                    "node " + arc.nodeId() + " was removed with the snapshot of arc "
+                            + arc.arc().id());
+        }
+        return response.requireType(Response.PartitionResult.class).results().getFirst();
     }
 }

@@ -1,14 +1,9 @@
 package io.arcstore.cli.backup;
 
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.model.ArcstoreException;
-import io.arcstore.model.ErrorCode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -20,10 +15,6 @@ import java.util.stream.IntStream;
 
 /** Runs one task for each part of a backup, on a bounded number of threads. */
 public final class PartTasks {
-    private static final int MAX_ATTEMPTS = 10;
-    private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(500);
-    private static final Set<ErrorCode> TRANSIENT_CODES =
-            EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED, ErrorCode.NOT_FOUND);
 
     /** The work for one part. */
     @FunctionalInterface
@@ -60,23 +51,16 @@ public final class PartTasks {
     }
 
     /** Like {@link #runAll}, but repeats a part after a transient failure of the cluster. */
-    static <T> List<T> runWithRetries(ArcstoreClient client, int partCount, int parallelism, Task<T> task)
+    public static <T> List<T> runWithRetries(ArcstoreClient client, int partCount, int parallelism, Task<T> task)
             throws IOException {
-        return runAll(partCount, parallelism, index -> {
-            for (int attemptNumber = 1; ; attemptNumber++) {
-                try {
-                    if (attemptNumber > 1) {
+        return runAll(
+                partCount,
+                parallelism,
+                index -> Retries.runStep("part " + index, isRetry -> {
+                    if (isRetry) {
                         client.fetchTopology();
                     }
                     return task.processPart(index);
-                } catch (ArcstoreException failure) {
-                    if (attemptNumber == MAX_ATTEMPTS || !TRANSIENT_CODES.contains(failure.getCode())) {
-                        throw failure;
-                    }
-                    System.err.println("Retrying part " + index + ": " + failure.getMessage());
-                    Thread.sleep(RETRY_DELAY_STEP.multipliedBy(attemptNumber));
-                }
-            }
-        });
+                }));
     }
 }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster {
     private static final int TOPOLOGY_SOURCE_COUNT = 3;
     private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(3650);
+    private static final Duration TOPOLOGY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClusterDirectory directory;
@@ -107,6 +108,26 @@ public final class LocalCluster {
         return startProcesses(creation, memory, false);
     }
 
+    /** Drops the launched nodes that have exited because they were removed, which only a running node can tell. Returns whether there was one. */
+    private boolean forgetExitedRemovedNodes() throws IOException {
+        ClusterFile file = directory.loadFile();
+        if (file.nodes().stream().noneMatch(node -> processes.hasExited(node.id()))) {
+            return false;
+        }
+        try (ClusterStartup startup = openStartup()) {
+            Polling.waitUntil(
+                    TOPOLOGY_TIMEOUT,
+                    () -> file.nodes().stream().map(processes::findNode).allMatch(Optional::isEmpty)
+                            || startup.findTopology(file.seeds()).isPresent());
+            List<String> removedIds = startup.findTopology(file.seeds())
+                    .map(topology -> topology.getCluster().removedNodeIds())
+                    .orElse(List.of());
+            boolean hasRemovedNode = processes.forgetExited(removedIds);
+            forgetNodes(removedIds);
+            return hasRemovedNode;
+        }
+    }
+
     ClusterFile startNode(String nodeId) throws IOException {
         directory.loadFile().requireOwnNodes(directory.getPath());
         if (fetchRemovedNodeIds().contains(nodeId)) {
@@ -180,8 +201,20 @@ public final class LocalCluster {
             Files.writeString(directory.getMemoryFile(), memory);
         }
         boolean isCreated = !Files.exists(directory.getCreationMarker());
-        ClusterFile file = directory.updateFile(
-                current -> processes.launchGateway(processes.launchNodes(current, _ -> true, isCreated)));
+        directory.updateFile(current -> processes.launchGateway(processes.launchNodes(current, _ -> true, isCreated)));
+        while (true) {
+            try {
+                return awaitCluster(creation, isCreated, isNew);
+            } catch (ArcstoreException failure) {
+                if (!isCreated || !forgetExitedRemovedNodes()) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private ClusterFile awaitCluster(CreationOptions creation, boolean isCreated, boolean isNew) throws IOException {
+        ClusterFile file = directory.loadFile();
         try (ClusterStartup startup = openStartup()) {
             try {
                 if (isCreated) {

@@ -87,6 +87,18 @@ final class LocalProcesses {
         });
     }
 
+    /** Stops checking the launched processes of {@code names} that have exited, and returns whether there was one. */
+    synchronized boolean forgetExited(List<String> names) {
+        return launched.entrySet()
+                .removeIf(entry ->
+                        names.contains(entry.getKey()) && !entry.getValue().isAlive());
+    }
+
+    synchronized boolean hasExited(String name) {
+        Process process = launched.get(name);
+        return process != null && !process.isAlive();
+    }
+
     synchronized void stopLaunched() {
         isStopped = true;
         Processes.stopProcesses(

@@ -9,6 +9,7 @@ import io.arcstore.server.NodeRunner;
 import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.security.NodeCredentials;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +134,14 @@ public final class NodeRunCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
+    /** Debian maps the machine's own name to 127.0.1.1, where no other machine arrives. With TLS, such a name means all interfaces. */
+    static InetSocketAddress selectListenAddress(InetSocketAddress resolved, boolean usesTls) {
+        String literal = resolved.getAddress().getHostAddress();
+        boolean isOwnName =
+                literal.equals("127.0.1.1") && !resolved.getHostString().equals(literal);
+        return usesTls && isOwnName ? new InetSocketAddress(resolved.getPort()) : resolved;
+    }
+
     private NodeConfiguration createConfiguration() throws IOException {
         String host = Addresses.parseAddress(address).getHostString();
         NodeCredentials credentials = NodeCredentialFiles.loadAndFollow(tlsDirectory, host, tokenOptions);
@@ -145,7 +154,9 @@ public final class NodeRunCommand implements Callable<Integer> {
                 false);
         return new NodeConfiguration(
                 member,
-                Addresses.resolveAddress(Objects.requireNonNullElse(listenAddress, address)),
+                listenAddress == null
+                        ? selectListenAddress(Addresses.resolveAddress(address), tlsDirectory != null)
+                        : Addresses.resolveAddress(listenAddress),
                 dataDirectory,
                 seeds,
                 credentials,

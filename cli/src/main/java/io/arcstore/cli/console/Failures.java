@@ -50,7 +50,7 @@ public final class Failures {
         return CommandLine.ExitCode.SOFTWARE;
     }
 
-    private static Throwable unwrapFailure(Throwable failure) {
+    public static Throwable unwrapFailure(Throwable failure) {
         boolean isWrapper = failure instanceof CompletionException
                 || failure instanceof ExecutionException
                 || failure instanceof UncheckedIOException

@@ -81,8 +81,11 @@ final class DataFiles {
     static void writeFile(String name, ContentWriter content) throws IOException {
         if (name.equals(STANDARD_STREAM)) {
             OutputStream stream = openStandardOutput();
-            content.writeContent(stream);
-            stream.flush();
+            try {
+                content.writeContent(stream);
+            } finally {
+                stream.flush();
+            }
             return;
         }
         Path file = Path.of(name);

@@ -1,7 +1,14 @@
 package io.arcstore.cli.data;
 
+import io.arcstore.cli.backup.Retries;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.routing.Document;
+import io.arcstore.routing.ExportPage;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -30,7 +37,7 @@ public final class ExportCommand extends ClientCommand {
         ProgressReporter progress = new ProgressReporter("Exported");
         DataFiles.writeFile(
                 file,
-                stream -> client.export(coordinate, document -> {
+                stream -> exportDocuments(client, document -> {
                     JsonLines.writeRecord(stream, document);
                     progress.reportCount(++recordCount);
                 }));
@@ -41,5 +48,27 @@ public final class ExportCommand extends ClientCommand {
                     writer -> writer.addLong("exported_records", recordCount), () -> progress.formatCount(recordCount));
         }
         return ExitCode.OK;
+    }
+
+    /** Like {@link ArcstoreClient#export}, but repeats a failed page after the first. */
+    private void exportDocuments(ArcstoreClient client, Consumer<Document> consumer) throws IOException {
+        ExportPage page = awaitPage(client.exportPageAsync(coordinate, null));
+        while (page.cursor() != null) {
+            String cursor = page.cursor();
+            CompletableFuture<ExportPage> next = client.exportPageAsync(coordinate, cursor);
+            page.documents().forEach(consumer);
+            page = Retries.runStep(
+                    "the page after record " + recordCount,
+                    isRetry -> awaitPage(isRetry ? client.exportPageAsync(coordinate, cursor) : next));
+        }
+        page.documents().forEach(consumer);
+    }
+
+    private static ExportPage awaitPage(CompletableFuture<ExportPage> page) {
+        try {
+            return page.join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof ArcstoreException cause ? cause : failure;
+        }
     }
 }

@@ -36,7 +36,7 @@ final class Importer {
     private static final int RECORD_OVERHEAD_BYTES = 32;
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_UNSENT_BYTES = 1 << 20;
-    private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+    static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
     private static final int MAX_IN_FLIGHT_BATCHES = 1024;
 
     /** About 10 ms of work for the event loop of a node, which is how long other requests can queue behind an import. */

@@ -8,7 +8,9 @@ import io.arcstore.model.json.JsonLineWriter;
 import io.arcstore.model.json.JsonReader;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.Operation;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The format of import and export: one {@code {"coordinate", "document"}} object per line. */
@@ -20,7 +22,8 @@ final class JsonLines {
 
     static Operation parseRecord(byte[] line) {
         try {
-            return JsonReader.parse(line, ErrorCode.INVALID_DOCUMENT, "record", JsonLines::readRecord);
+            return restoreWhitespace(
+                    line, JsonReader.parse(line, ErrorCode.INVALID_DOCUMENT, "record", JsonLines::readRecord));
         } catch (ArcstoreException invalid) {
             String text = new String(line, UTF_8).strip();
             throw text.startsWith("{") && text.endsWith("}")
@@ -31,6 +34,29 @@ final class JsonLines {
 
     static void writeRecord(OutputStream stream, Document document) {
         JsonLineWriter.writeLine(stream, document.getPath(), "document", document.getJson());
+    }
+
+    /** {@link #writeRecord} adds no white space, so in a line of exactly its form, that around the value belongs to the document. */
+    private static Operation restoreWhitespace(byte[] line, Operation record) {
+        int end = skipWhitespaceBackward(line, line.length) - 1;
+        int start = skipWhitespaceBackward(line, skipWhitespaceBackward(line, end) - record.json().length);
+        if (end - start == record.json().length) {
+            return record;
+        }
+        byte[] json = Arrays.copyOfRange(line, start, end);
+        ByteArrayOutputStream exported = new ByteArrayOutputStream();
+        JsonLineWriter.writeLine(exported, record.coordinate(), "document", new byte[] {'0'});
+        return Arrays.equals(line, 0, start, exported.toByteArray(), 0, exported.size() - "0}\n".length())
+                ? Operation.put(record.coordinate(), json)
+                : record;
+    }
+
+    private static int skipWhitespaceBackward(byte[] line, int end) {
+        int index = end;
+        while (Character.isWhitespace(line[index - 1])) {
+            index--;
+        }
+        return index;
     }
 
     private static Operation readRecord(JsonReader reader) {

@@ -2,8 +2,10 @@ package io.arcstore.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.json.JsonLineWriter;
+import io.arcstore.model.json.JsonWriter;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.Page;
 import io.arcstore.routing.Subring;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -79,9 +82,11 @@ public final class ReadCommand extends ClientCommand {
                             ? List.of(
                                     ReadRequest.selectSubtree().withLimit(limit).withCursor(cursor))
                             : subrings);
-            output.printResult(writer -> ResultFields.addPage(writer, page), () -> formatPage(page));
-            if (System.out.checkError()) {
-                throw new IOException("cannot write to standard output");
+            Consumer<JsonWriter> fields = writer -> ResultFields.addPage(writer, page);
+            if (readsAllPages && output.printsJson()) {
+                OutputOptions.printCheckedLine(JsonLineWriter.replaceLineBreaks(JsonWriter.toBytes(fields)));
+            } else {
+                output.printResult(fields, () -> formatPage(page));
             }
             cursor = page.subrings().getFirst().cursor();
         } while (readsAllPages && cursor != null);

@@ -4,6 +4,7 @@ import io.arcstore.cli.backup.Manifest;
 import io.arcstore.cli.backup.PartFormat;
 import io.arcstore.cli.backup.PartTasks;
 import io.arcstore.cli.backup.VersionRange;
+import io.arcstore.cli.console.Failures;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
@@ -44,8 +45,12 @@ public final class RestoreCommand extends BackupDirectoryCommand {
         requireEqualDepths(manifest.rootDepths(), rootDepths);
         VersionRange.startNewRange(client, manifest, parallelism);
         try {
-            List<Long> counts = PartTasks.runAll(
-                    manifest.partCount(), parallelism, index -> restorePart(client, rootDepths, index, progress));
+            ThrottledWriter writer = new ThrottledWriter(client::batchAsync);
+            List<Long> counts = PartTasks.runWithRetries(
+                    client,
+                    manifest.partCount(),
+                    parallelism,
+                    index -> restorePart(writer, rootDepths, index, progress));
             long storedCount = counts.stream().mapToLong(Long::longValue).sum();
             if (storedCount != manifest.documentCount()) {
                 throw new IOException(
@@ -70,16 +75,19 @@ public final class RestoreCommand extends BackupDirectoryCommand {
         return ExitCode.OK;
     }
 
-    private long restorePart(ArcstoreClient client, RootDepths rootDepths, int index, ProgressReporter progress)
+    private long restorePart(ThrottledWriter writer, RootDepths rootDepths, int index, ProgressReporter progress)
             throws IOException {
         AtomicLong reportedCount = new AtomicLong();
         Importer importer = new Importer(
-                client::batchAsync, rootDepths, count -> progress.addCount(count - reportedCount.getAndSet(count)));
+                writer::writeBatch, rootDepths, count -> progress.addCount(count - reportedCount.getAndSet(count)));
         try (DataInputStream input = PartFormat.openInput(getDirectory().getPartFile(index))) {
             Importer.Result result = importer.importRecords(() -> PartFormat.readRecord(input), () -> 0);
             Importer.Failure failure = result.failure();
             if (failure != null) {
-                throw new CompletionException(failure.cause());
+                progress.addCount(-reportedCount.get());
+                throw Failures.unwrapFailure(failure.cause()) instanceof ArcstoreException cause
+                        ? cause
+                        : new CompletionException(failure.cause());
             }
             return result.storedCount();
         }

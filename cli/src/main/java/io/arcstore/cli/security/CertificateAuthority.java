@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -148,6 +149,17 @@ public final class CertificateAuthority {
         List<X509Certificate> authorities = TlsIdentity.readCertificates(directory.resolve(ServerTls.CA_FILE));
         return NodeCredentials.computeFingerprint(
                 readRootTokens(), authorities, authorities.getFirst().getSubjectX500Principal());
+    }
+
+    /** Returns the serial number of the certificate in the directory of the node at {@code host}, if there is one. */
+    public Optional<String> findSerialNumber(String host) throws IOException {
+        Path file = directory.resolve(NODES_DIRECTORY).resolve(host).resolve(ServerTls.CERTIFICATE_FILE);
+        return Files.notExists(file)
+                ? Optional.empty()
+                : Optional.of(TlsIdentity.readCertificates(file)
+                        .getFirst()
+                        .getSerialNumber()
+                        .toString());
     }
 
     /** Gives every host directory the current authorities and root tokens, and a certificate of this authority. */

@@ -26,6 +26,9 @@ public final class Rotation {
     private final Path directory;
     private final Path stateDirectory;
     private final Path stepFile;
+
+    /** Exists from the end of one rotation to the start of the next. */
+    private final Path completionMarker;
     /** The old root token, then the new one. */
     private final Path tokensFile;
 
@@ -62,6 +65,7 @@ public final class Rotation {
         this.directory = directory;
         stateDirectory = directory.resolve("rotation");
         stepFile = stateDirectory.resolve("step");
+        completionMarker = directory.resolve("rotation-completed");
         tokensFile = stateDirectory.resolve("tokens");
         oldCaFile = stateDirectory.resolve("old.crt");
         newAuthority = stateDirectory.resolve("authority");
@@ -72,9 +76,20 @@ public final class Rotation {
         return Files.exists(stepFile) ? Step.valueOf(Files.readString(stepFile).strip()) : null;
     }
 
+    /** Returns whether the last rotation has ended, and no other has started. */
+    public boolean isCompleted() {
+        return Files.exists(completionMarker) && Files.notExists(stepFile);
+    }
+
+    /** Returns whether the rotation keeps the authority. The current step must be ADD or SWITCH. */
+    public boolean isTokenOnly() {
+        return Files.notExists(oldCaFile);
+    }
+
     /** Generates the new credentials. No rotation may be in progress. */
     public void generateCredentials(boolean isTokenOnly) throws IOException {
         FileUtils.deleteDirectory(stateDirectory.toFile());
+        Files.deleteIfExists(completionMarker);
         String oldToken = CertificateAuthority.open(directory).readRootTokens().getFirst();
         String newToken = Secrets.generateSecret();
         if (!isTokenOnly) {
@@ -98,6 +113,7 @@ public final class Rotation {
         }
         CertificateAuthority.open(directory).updateHosts();
         if (step == Step.RETIRE) {
+            writePrivateFile(completionMarker, "");
             FileUtils.deleteDirectory(stateDirectory.toFile());
         }
     }

@@ -91,7 +91,15 @@ public final class NodeCredentials {
                             ? Response.ErrorResponse.of(
                                     ErrorCode.UNAVAILABLE, "the node has not seen epoch " + resolve.minEpoch())
                             : new CredentialResponse.Permissions(resolveToken(resolve.token(), topology));
-                case CredentialRequest.GetFingerprint _ -> new CredentialResponse.Fingerprint(getFingerprint());
+                case CredentialRequest.GetFingerprint _ ->
+                    new CredentialResponse.Fingerprint(
+                            getFingerprint(),
+                            tls == null
+                                    ? null
+                                    : tls.getIdentity()
+                                            .certificate()
+                                            .getSerialNumber()
+                                            .toString());
             };
         } catch (ArcstoreException errorResponse) {
             return Response.ErrorResponse.of(errorResponse.getCode(), String.valueOf(errorResponse.getMessage()));

@@ -1,0 +1,9 @@
+# An export and import dropped the spaces around a document
+
+An independent tester compared the bytes after a round trip.
+
+**Cause.** The parser took only the JSON value.
+
+**Fix.** `import` keeps the spaces in a line of exactly the exported form. Keeping them always would add one to each document of a file with a space after every colon.
+
+**Tests.** `CommandOutputIT.roundTripKeepsTheSpacesAroundADocument`.
