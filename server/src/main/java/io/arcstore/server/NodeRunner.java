@@ -21,6 +21,8 @@ public final class NodeRunner {
     /** Stores that are corrupt as soon as they are created would be quarantined without end. */
     private boolean isStartingEmpty;
 
+    private volatile boolean isStarting = true;
+
     public NodeRunner(NodeConfiguration configuration) {
         this.configuration = configuration;
     }
@@ -55,6 +57,11 @@ public final class NodeRunner {
     /** Makes the node hand over its leaderships and close its stores. Any thread may call it. */
     public void requestStop() {
         stopRequest.complete(true);
+    }
+
+    /** Returns whether the node has not served yet, so that it has nothing to hand over. Any thread may call it. */
+    public boolean isStarting() {
+        return isStarting;
     }
 
     /** Returns false after it has quarantined the stores. */
@@ -96,6 +103,7 @@ public final class NodeRunner {
     private void runServerOnce(DataDirectory directory) throws IOException {
         try (NodeServer server = new NodeServer(configuration)) {
             server.start(directory);
+            isStarting = false;
             isStartingEmpty = false;
             LOGGER.info(
                     "Node {} serves {} at {} with {} MiB of heap",

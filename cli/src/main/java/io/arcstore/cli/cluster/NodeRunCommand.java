@@ -117,10 +117,12 @@ public final class NodeRunCommand implements Callable<Integer> {
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             runner.requestStop();
+            // A start can wait for disk space without end, and may be abandoned at any step.
+            int finalExitCode = exitCode.orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .exceptionally(_ -> runner.isStarting() ? ExitCode.OK : ExitCode.SOFTWARE)
+                    .join();
             // Without halt, the exit code after a signal is 128 plus its number.
-            Runtime.getRuntime()
-                    .halt(exitCode.completeOnTimeout(ExitCode.SOFTWARE, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                            .join());
+            Runtime.getRuntime().halt(finalExitCode);
         }));
         try {
             if (!isHeapLazy && configuration.heapBytes() >= MIN_PRELOAD_HEAP_BYTES) {

@@ -1,8 +1,16 @@
 package io.arcstore.cli.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.TestCluster;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +61,42 @@ class FullDiskIT {
             disk.deleteFiller();
             roots.addRoots(50);
             roots.verifyRoots();
+        }
+    }
+
+    @Test
+    void sigtermExitsWithZeroWhileAStartWaitsForSpace(@TempDir Path logDirectory) throws Exception {
+        try (SmallFileSystem disk = SmallFileSystem.mount(directory, DISK_MEBIBYTES);
+                TestCluster cluster = TestCluster.start(disk.path(), 1)) {
+            var node = cluster.getNode("n1");
+            Path dataDirectory = cluster.getDirectory().resolve(node.dataDirectory());
+            cluster.signalNode("n1", "KILL");
+            Files.delete(dataDirectory.resolve("ballast"));
+            disk.fillCompletely();
+            File logFile = logDirectory.resolve("n1.log").toFile();
+            Process process = CommandResult.createBuilder(
+                            Map.of("ARCSTORE_TOKEN", cluster.getFile().token()),
+                            List.of(
+                                    "node",
+                                    "run",
+                                    "--id=n1",
+                                    "--address=" + node.address(),
+                                    "--memory=512m",
+                                    "--data-directory=" + dataDirectory))
+                    .redirectError(logFile)
+                    .start();
+            try {
+                TestCluster.waitUntil(
+                        "the start waits for space", () -> contentOf(logFile).contains("has no free byte"));
+
+                process.destroy();
+
+                TestCluster.waitUntil("the node exits", () -> !process.isAlive());
+                assertThat(process.exitValue()).isZero();
+            } finally {
+                process.destroyForcibly().waitFor();
+                disk.deleteFiller();
+            }
         }
     }
 
