@@ -6,4 +6,6 @@
 
 **Fix.** The controller first cuts that partition at the next child, which costs one empty arc. Changing `SplitExtents` would have made releases apply one entry differently.
 
+The first fix took a leading zero for the next number. A second tester showed that this turns an id of 20 digits into text, above all later ids. It now adds one.
+
 **Test.** `RequestedSplitTest.emptyTailBehindAStripedChildCanBeStriped`.

@@ -9,6 +9,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Stripe;
 import io.arcstore.model.Topology;
+import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -133,7 +134,9 @@ public final class RequestedSplit {
             return null;
         }
         String segment = PositionCodec.decodeLastSegment(child);
-        String nextSegment = segment.matches("[0-9]{1,20}") ? "0" + segment : segment + " ";
+        String nextSegment = segment.matches("[0-9]{1,20}")
+                ? new BigInteger(segment).add(BigInteger.ONE).toString()
+                : segment + " ";
         return PositionCodec.encode(
                 coordinate.resolve(nextSegment), topology.getSettings().rootDepths());
     }

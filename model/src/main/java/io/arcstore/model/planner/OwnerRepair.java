@@ -69,9 +69,9 @@ final class OwnerRepair {
         }
     }
 
-    /** An available donor keeps its replica until a node that is down can take it, if any other would share a zone or machine. */
+    /** A donor that has not failed keeps its replica until a node that is down can take it, if any other would share a zone or machine. */
     private int findMaxConflicts(Copyset copyset, PlannedNode donor) {
-        if (!donor.isAvailable) {
+        if (donor.isFailed) {
             return Integer.MAX_VALUE;
         }
         return Math.max(

@@ -13,6 +13,7 @@ final class PlannedNode {
     /** Whether the node is leaving or has failed, so that it must lose all replicas. */
     final boolean isEvacuating;
 
+    final boolean isFailed;
     final boolean isAvailable;
     /** Whether the node may gain replicas and leaderships. */
     final boolean isEligible;
@@ -37,8 +38,8 @@ final class PlannedNode {
         this.zoneIndex = zoneIndex;
         this.machineIndex = machineIndex;
         this.isEvacuating = member.isLeaving() || input.failedNodeIds().contains(member.id());
-        this.isAvailable = !input.failedNodeIds().contains(member.id())
-                && !input.avoidedNodeIds().contains(member.id());
+        this.isFailed = input.failedNodeIds().contains(member.id());
+        this.isAvailable = !isFailed && !input.avoidedNodeIds().contains(member.id());
         this.isEligible = isAvailable && !member.isLeaving();
         this.capacityBytes = input.capacityBytes().getOrDefault(member.id(), Long.MAX_VALUE);
         this.sharedArcCounts = new int[nodeCount];

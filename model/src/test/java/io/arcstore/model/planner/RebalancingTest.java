@@ -176,7 +176,7 @@ class RebalancingTest {
 
             cluster.completePlan(Planner.plan(
                     cluster.getTopology(),
-                    new PlanInput(cluster.loads, Map.of(), failedIds, Set.of("n4"), Map.of(), true)));
+                    new PlanInput(cluster.loads, Map.of(), failedIds, Set.of("n1", "n4"), Map.of(), true)));
             assertThat(cluster.sumByNode(arcId -> 1)).containsEntry("n1", replicaCount);
 
             cluster.runUntilStable();

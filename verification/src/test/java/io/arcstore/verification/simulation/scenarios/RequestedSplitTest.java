@@ -50,7 +50,7 @@ class RequestedSplitTest extends Scenario {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"orders", "2026"})
+    @ValueSource(strings = {"orders", "2026", "10000000000000000000"})
     void emptyTailBehindAStripedChildCanBeStriped(String child) {
         operator.requestStripeSplit(ROOT + "/" + child, 2).awaitValue();
         cluster.awaitHealthy();
@@ -58,6 +58,12 @@ class RequestedSplitTest extends Scenario {
         assertThat(IntStream.range(0, 5).anyMatch(_ -> advanceToStripes()))
                 .as("the split is complete")
                 .isTrue();
+        assertThat(inspector
+                        .getArc(ROOT + "/" + child.substring(0, child.length() - 1)
+                                + (child.equals("orders") ? "z" : "9"))
+                        .extent()
+                        .stripe())
+                .isNotNull();
     }
 
     private boolean advanceToStripes() {
