@@ -107,7 +107,7 @@ final class Recovery implements SharedLog.ReplayListener {
     private void replayEntries(ReplicaHistory history, LogSlice slice, long address) {
         version2Splits.observeSlice(history, slice);
         if (history.storedPosition == null) {
-            history.unstoredAddresses.add(address);
+            history.unstoredSliceEnds.put(address, slice.getEnd());
         }
         if (!history.replaySlice(slice)) {
             history.disconnectedAddresses.add(address);
@@ -165,7 +165,7 @@ final class Recovery implements SharedLog.ReplayListener {
                     ReplicaState.EMPTY,
                     history.resolveDetachedLog(),
                     ReplicaHistory.NO_INCARNATION,
-                    history.unstoredAddresses);
+                    List.copyOf(history.unstoredSliceEnds.keySet()));
         }
         history.alignLog(start);
         return new RecoveredReplica(
@@ -173,7 +173,7 @@ final class Recovery implements SharedLog.ReplayListener {
                 isStored ? ReplicaState.STORED : ReplicaState.AWAITING_SPLIT,
                 history.log,
                 history.getIntactIncarnationId(),
-                isStored ? history.disconnectedAddresses : history.unstoredAddresses);
+                isStored ? history.disconnectedAddresses : history.listMissingSliceAddresses());
     }
 
     /** Returns whether the parent holds the unapplied entry of {@code origin}, and if so marks that entry as committed. */

@@ -8,7 +8,9 @@ import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the records replayed so far say about one generation of a replica. */
@@ -23,8 +25,8 @@ final class ReplicaHistory {
     /** The log addresses of the slices that follow a gap. */
     final List<Long> disconnectedAddresses = new ArrayList<>();
 
-    /** Without a stored state machine, the log addresses of all slices. They are saved if the log lacks any of their entries. */
-    final List<Long> unstoredAddresses = new ArrayList<>();
+    /** Without a stored state machine, the end of each slice by its log address, in log order. */
+    final Map<Long, LogPosition> unstoredSliceEnds = new LinkedHashMap<>();
 
     ReplicaDescriptor descriptor;
     private long incarnationId = NO_INCARNATION;
@@ -108,8 +110,17 @@ final class ReplicaHistory {
         return log.getCommitIndex() < log.getBaseIndex() ? log.createEmptySuccessor() : log;
     }
 
+    /** Returns the addresses in {@link #unstoredSliceEnds} of the slices that the log does not hold to their end. */
+    List<Long> listMissingSliceAddresses() {
+        return unstoredSliceEnds.entrySet().stream()
+                .filter(slice -> !log.getPosition(slice.getValue().index()).equals(slice.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     void markUnverified() {
         isUnverified = true;
+        hasMissedRecords = true;
     }
 
     /** Returns the logged incarnation id, unless that incarnation has lost something. */

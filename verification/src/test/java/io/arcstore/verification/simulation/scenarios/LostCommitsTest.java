@@ -19,10 +19,10 @@ import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +176,35 @@ class LostCommitsTest extends OutcomeScenario {
 
         assertThat(client.awaitJson(PROFILE)).isEqualTo(OLD_VALUE);
         assertThat(client.awaitJson(BILLING)).isEqualTo(OLD_VALUE);
+    }
+
+    @Test
+    void childWithoutAStoredStateKeepsTheWritesBeforeALogGap() {
+        flushStores();
+        // The child stays on the owners of its parent.
+        MessageHold chunks = holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
+        splitBefore(PROFILE);
+        putValue(PROFILE, 1);
+        cluster.runFor(200 * MILLISECOND);
+        Map<String, Integer> startIndexes = countLogRecords(OWNERS);
+        putValue(PROFILE + "/1", 2);
+        cluster.runFor(200 * MILLISECOND);
+        Map<String, Integer> endIndexes = countLogRecords(OWNERS);
+        putValue(PROFILE + "/1", 3);
+        cluster.runFor(200 * MILLISECOND);
+        OWNERS.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
+        restartNodes(
+                OWNERS,
+                () -> OWNERS.stream()
+                        .map(cluster::getNode)
+                        .forEach(node -> node.restoreDisk(node.copyDisk()
+                                .withLostLogRecords(startIndexes.get(node.getId()), endIndexes.get(node.getId())))));
+        chunks.stopCapturing();
+        acceptLogLoss();
+        putValue(PROFILE + "/1", 4);
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(createValue(1));
+        assertThat(listSavedValues("n1")).containsExactly(createValue(3));
     }
 
     @Test
@@ -349,9 +378,7 @@ class LostCommitsTest extends OutcomeScenario {
     /** Restarts {@code nodeIds} without anything that they have logged or stored during {@code action}. */
     private void loseEntries(List<String> nodeIds, Runnable action) {
         cluster.runFor(2 * SECOND);
-        Map<String, Integer> startIndexes = new HashMap<>();
-        nodeIds.forEach(nodeId ->
-                startIndexes.put(nodeId, cluster.getNode(nodeId).copyDisk().getLogRecordCount()));
+        Map<String, Integer> startIndexes = countLogRecords(nodeIds);
         action.run();
         cluster.runFor(SECOND);
         nodeIds.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
@@ -362,6 +389,13 @@ class LostCommitsTest extends OutcomeScenario {
                     cluster.getNode(nodeId)
                             .restoreDisk(image.withLostLogRecords(startIndex, image.getLogRecordCount()));
                 }));
+    }
+
+    private Map<String, Integer> countLogRecords(List<String> nodeIds) {
+        return nodeIds.stream()
+                .collect(Collectors.toMap(
+                        nodeId -> nodeId,
+                        nodeId -> cluster.getNode(nodeId).copyDisk().getLogRecordCount()));
     }
 
     /** Follows the runbook for two owners that never return. */
