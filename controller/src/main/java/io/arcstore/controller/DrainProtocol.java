@@ -65,7 +65,7 @@ final class DrainProtocol {
     void resume(long requestEpoch, Consumer<Response> responder) {
         Topology checked = host.getTopology();
         if (!checked.getCluster().isDraining()) {
-            commitResume(checked, responder);
+            commitResume(checked, requestEpoch, responder);
             return;
         }
         if (checked.getCluster().updatedEpoch() > requestEpoch) {
@@ -79,7 +79,7 @@ final class DrainProtocol {
         }
         statusRelay.pollMembers(checked, checked.getEpoch(), statuses -> findBlockers(checked, statuses), blockers -> {
             if (blockers.isEmpty()) {
-                commitResume(checked, responder);
+                commitResume(checked, requestEpoch, responder);
             } else {
                 responder.accept(new ControllerResponse.ResumeRefused(blockers));
             }
@@ -201,12 +201,23 @@ final class DrainProtocol {
         }
         draft.addDrainedNodes(nodeIds);
         draft.requireCurrentRequest(requestEpoch);
+        supersedeIfCurrent(draft, requestEpoch);
         requestFences(draft);
     }
 
-    private void commitResume(Topology checked, Consumer<Response> responder) {
+    /** A request without an effect still ends the abandoned ones before it. Its own delayed copies must not end later ones. */
+    private static void supersedeIfCurrent(TopologyDraft draft, long requestEpoch) {
+        if (draft.getBase().getCluster().updatedEpoch() <= requestEpoch) {
+            draft.supersedeEarlierRequests();
+        }
+    }
+
+    private void commitResume(Topology checked, long requestEpoch, Consumer<Response> responder) {
         writer.submit(
-                draft -> openFences(draft, checked.getEpoch()),
+                draft -> {
+                    openFences(draft, checked.getEpoch());
+                    supersedeIfCurrent(draft, requestEpoch);
+                },
                 epoch -> awaitFences(epoch, responder),
                 errorResponse -> responder.accept(
                         errorResponse.code() == ErrorCode.RESUME_REFUSED

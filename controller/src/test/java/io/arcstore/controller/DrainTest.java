@@ -213,6 +213,27 @@ class DrainTest {
         assertOnlyArcsOfNodeAreFenced("n5");
     }
 
+    @Test
+    void anAbandonedResumeDoesNotEndARepeatedDrain() {
+        drain("n2");
+        ControllerRequest resume =
+                new ControllerRequest.Resume(cluster.getTopology().getEpoch());
+
+        drain("n2");
+
+        assertThat(cluster.call(resume)).hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
+    }
+
+    @Test
+    void anAbandonedDrainDoesNotFollowAResumeThatHadNoEffect() {
+        long epoch = cluster.getTopology().getEpoch();
+
+        cluster.call(new ControllerRequest.Resume(epoch));
+
+        assertThat(cluster.call(new ControllerRequest.Drain(epoch, List.of("n2"))))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
+    }
+
     private FenceProgress drain(String nodeId) {
         return (FenceProgress)
                 cluster.call(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), List.of(nodeId)));
