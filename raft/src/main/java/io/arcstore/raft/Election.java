@@ -44,6 +44,9 @@ final class Election {
     /** The latest log end among the candidates that this replica has refused while it had no state. */
     private @Nullable LogPosition bestRefusedEnd;
 
+    /** The {@link RaftHost#getOverrideEpoch} when this replica was opened or last had a leader. */
+    private long knownOverrideEpoch;
+
     private static final class Round {
         final VoteRequest request;
         final boolean hasTermGap;
@@ -59,6 +62,7 @@ final class Election {
     Election(RaftNode replica) {
         this.replica = replica;
         this.host = replica.host;
+        this.knownOverrideEpoch = host.getOverrideEpoch();
     }
 
     boolean tick() {
@@ -112,6 +116,7 @@ final class Election {
     }
 
     void onLeaderFound() {
+        knownOverrideEpoch = host.getOverrideEpoch();
         bestRefusedEnd = null;
         isBlockedByOldCopies = false;
         isBlockedByLogLoss = false;
@@ -285,8 +290,14 @@ final class Election {
         }
     }
 
+    /**
+     * After a reboot an old disk votes as a whole log, so any override counts. The controller can record one before it reaches this
+     * node, and an election can outlast it.
+     */
     private boolean mayLackCommits(VoteTracker votes, Membership electorate) {
         return !votes.coversEveryCommit(electorate)
+                || host.isRollbackAccepted()
+                || host.getOverrideEpoch() != knownOverrideEpoch
                 || !electorate.equals(replica.getMembership())
                 || replica.log.getLastTerm() == RaftLog.RECREATED_TERM;
     }

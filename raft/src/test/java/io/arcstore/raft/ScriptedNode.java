@@ -121,6 +121,11 @@ final class ScriptedNode implements RaftHost {
     }
 
     @Override
+    public long getOverrideEpoch() {
+        return 0;
+    }
+
+    @Override
     public boolean isRollbackAccepted() {
         return false;
     }

@@ -1,6 +1,7 @@
 package io.arcstore.node.replica;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.core.Counter;
@@ -149,6 +150,20 @@ final class ArcRaftHost implements RaftHost {
     @Override
     public boolean isLogLossAccepted() {
         return replicas.isLogLossAccepted();
+    }
+
+    @Override
+    public long getOverrideEpoch() {
+        Topology topology = context.topology().find();
+        if (topology == null) {
+            return 0;
+        }
+        for (History.Recovery recovery : topology.getCluster().recoveries().reversed()) {
+            if (recovery.isForced()) {
+                return recovery.epoch();
+            }
+        }
+        return 0;
     }
 
     @Override

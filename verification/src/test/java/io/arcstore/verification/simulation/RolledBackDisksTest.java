@@ -148,6 +148,22 @@ class RolledBackDisksTest {
     }
 
     @Test
+    @ExpectedFailure("the version after the override")
+    void overrideRaisesTheVersionsOfAnArcThatHasALeader() {
+        List<Runnable> restorations = snapshotMachines();
+        long lostVersion = putProfile("\"new\"");
+        restoreMachines(restorations);
+
+        cluster.getNodeIds()
+                .forEach(nodeId -> cluster.getOperator().callNode(nodeId, new Request.DeclareNodesLost(List.of())));
+        cluster.runFor(5 * SECOND);
+
+        assertThat(putProfile("\"accepted\""))
+                .as("the version after the override")
+                .isGreaterThan(lostVersion);
+    }
+
+    @Test
     @ExpectedFailure("a read from the past")
     void snapshotsOfAllMachinesServeNoOldDocumentWithoutAWitness() {
         List<Runnable> restorations = snapshotMachines();
@@ -183,11 +199,12 @@ class RolledBackDisksTest {
         cluster.runFor(5 * SECOND);
     }
 
-    private void putProfile(String json) {
+    private long putProfile(String json) {
         SimulatedClient client = cluster.createClient();
         client.setTimeout(30 * SECOND);
-        client.put(PROFILE, json).awaitValue();
+        long version = client.put(PROFILE, json).awaitValue();
         cluster.runFor(SECOND);
+        return version;
     }
 
     private void startAndAssertUnavailable() {

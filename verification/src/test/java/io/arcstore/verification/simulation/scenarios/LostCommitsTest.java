@@ -81,6 +81,45 @@ class LostCommitsTest extends OutcomeScenario {
         assertThat(putValue(PROFILE, 2)).isGreaterThan(lostVersion);
     }
 
+    /** The override on each node expires before 120 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 120})
+    void versionIsNotUsedAgainAfterAnOverrideOnUnmarkedOldDisks(int startDelaySeconds) {
+        long lostVersion = rollBackPutAndStartTwoOwners();
+        overrideOnRunningNodes(new Request.DeclareNodesLost(List.of()));
+        cluster.runFor(startDelaySeconds * SECOND);
+        cluster.getNode("n3").start();
+        cluster.awaitHealthy();
+
+        assertThat(putValue(PROFILE, 2)).isGreaterThan(lostVersion);
+    }
+
+    @Test
+    void versionIsNotUsedAgainOnUnmarkedOldDisksWithALostOwner() {
+        long lostVersion = rollBackPutAndStartTwoOwners();
+        overrideOnRunningNodes(new Request.DeclareNodesLost(List.of("n3")));
+        cluster.runFor(10 * SECOND);
+
+        assertThat(putValue(PROFILE, 2)).isGreaterThan(lostVersion);
+    }
+
+    @Test
+    @ExpectedFailure("the version after the override")
+    void overrideOnUnmarkedOldDisksSurvivesARestartBeforeTheElection() {
+        long lostVersion = rollBackPutAndStartTwoOwners();
+        overrideOnRunningNodes(new Request.DeclareNodesLost(List.of()));
+        cluster.runFor(5 * SECOND);
+        restartNodes(OWNERS);
+        cluster.awaitHealthy();
+
+        // A write to another root takes the lost version, so that the history stays linearizable.
+        roots.add("users/2");
+        long version = putValue("users/2/profile", 3);
+        putValue(PROFILE, 2);
+
+        assertThat(version).as("the version after the override").isGreaterThan(lostVersion);
+    }
+
     @Test
     void partitionsAcceptBatchesOfARewoundCoordinator() {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
@@ -396,6 +435,21 @@ class LostCommitsTest extends OutcomeScenario {
                 .collect(Collectors.toMap(
                         nodeId -> nodeId,
                         nodeId -> cluster.getNode(nodeId).copyDisk().getLogRecordCount()));
+    }
+
+    /** Returns the version of the lost put. The power cut deletes the watermarks, so no owner knows that its disk is old. */
+    private long rollBackPutAndStartTwoOwners() {
+        cluster.runFor(2 * SECOND);
+        Map<SimulatedNode, DiskImage> oldDisks =
+                OWNERS.stream().map(cluster::getNode).collect(Collectors.toMap(node -> node, SimulatedNode::copyDisk));
+        long lostVersion = putValue(PROFILE, 1);
+        OWNERS.stream().map(cluster::getNode).forEach(node -> {
+            node.cutPower();
+            node.restoreDisk(oldDisks.get(node));
+        });
+        checker.allowLostCommits();
+        List.of("n1", "n2").forEach(nodeId -> cluster.getNode(nodeId).start());
+        return lostVersion;
     }
 
     /** Follows the runbook for two owners that never return. */
