@@ -4,6 +4,7 @@ import static io.arcstore.verification.simulation.scenarios.CodeChange.redirectC
 import static io.arcstore.verification.simulation.scenarios.CodeChange.replaceCalls;
 import static io.arcstore.verification.simulation.scenarios.CodeChange.runCallbackAtOnce;
 
+import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
@@ -46,6 +47,7 @@ enum PlantedBug implements Runnable {
     DELETE_BY_STALE_TOPOLOGY,
     FORGET_TERM_OF_EMPTY_REPLICA,
     TRUST_OLD_DISK,
+    SKIP_WATERMARK_CHECK,
     TRUST_UNSYNCED_TERM,
     IGNORE_LOST_ENTRIES,
     DESTROY_BEFORE_FLUSH,
@@ -147,6 +149,11 @@ enum PlantedBug implements Runnable {
                 List.of(
                         replaceCalls("node.wal.SharedLog", "sequence", 0L),
                         replaceCalls("node.topology.RollbackDetector", "refuseProcess", 0));
+            case SKIP_WATERMARK_CHECK ->
+                List.of(new CodeChange("node.wal.SharedLog", "verifyReplay", (code, call) -> {
+                    ClassDesc resultType = call.typeSymbol().returnType();
+                    code.pop2().getstatic(resultType, "CURRENT", resultType);
+                }));
             case TRUST_UNSYNCED_TERM ->
                 List.of(redirectCalls("node.lifecycle.DurableReplica", "appendRequired", "append"));
             case IGNORE_LOST_ENTRIES -> List.of(replaceCalls("raft.Election", "mayHaveLostCommit", 0));
@@ -165,7 +172,7 @@ enum PlantedBug implements Runnable {
             case ACKNOWLEDGE_BEFORE_SYNC -> "was committed with term|but was: null|has lost the acknowledged entry";
             case ACKNOWLEDGE_OVERWRITTEN_ENTRY -> "AppendAccepted";
             case VOTE_FROM_OLD_DISK, RECOVER_WITHOUT_CONTROLLER -> "was committed with term|expected: UNAVAILABLE";
-            case TRUST_OLD_DISK -> "was committed with term|expected: UNAVAILABLE";
+            case TRUST_OLD_DISK, SKIP_WATERMARK_CHECK -> "was committed with term|expected: UNAVAILABLE";
             case REPEAT_VALIDATION_OF_EARLIER_TERM -> "the validated version";
             case TRUST_UNSYNCED_TERM -> "the incarnation id";
             case IGNORE_LOST_ENTRIES -> "expected: UNAVAILABLE";
@@ -317,6 +324,10 @@ enum PlantedBug implements Runnable {
                 runScript(
                         new ProcessRestartTest(),
                         ProcessRestartTest::oldDiskOnTheSameBootFormsNoMajorityWithALaggingReplica);
+            case SKIP_WATERMARK_CHECK ->
+                runScript(
+                        new ProcessRestartTest(),
+                        ProcessRestartTest::oldDiskFormsNoMajorityIfNoRunningPeerHasSeenItsLaterLog);
             case TRUST_UNSYNCED_TERM ->
                 runScript(
                         new ProcessRestartTest(), ProcessRestartTest::processThatLostTheTermOfItsVoteIsANewIncarnation);

@@ -41,6 +41,22 @@ class ProcessRestartTest extends Scenario {
     }
 
     @Test
+    void oldDiskFormsNoMajorityIfNoRunningPeerHasSeenItsLaterLog() {
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        checker.awaitConvergence();
+        List.of("n3", "n4", "n5", "n6")
+                .forEach(nodeId -> cluster.getNode(nodeId).kill());
+        DiskImage oldDisk = cluster.getNode("n1").copyDisk();
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        cluster.getNode("n2").kill();
+        cluster.getNode("n1").restoreDisk(oldDisk);
+
+        restartProcesses("n1", "n3", "n4", "n5", "n6");
+
+        assertThat(awaitErrorCode(client.get(PROFILE))).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
     void processThatLostTheTermOfItsVoteIsANewIncarnation() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         checker.awaitConvergence();
