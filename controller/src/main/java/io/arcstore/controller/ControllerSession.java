@@ -71,7 +71,7 @@ final class ControllerSession {
             case ControllerRequest.ChangeSettings change ->
                 commitEdit(draft -> changeSettings(draft, change), responder);
             case ControllerRequest.FinalizeUpgrade upgrade ->
-                new UpgradeFinalizer(host, writer, statusRelay, upgrade.release(), responder).start();
+                new UpgradeFinalizer(host, writer, statusRelay, reports, upgrade.release(), responder).start();
             case ControllerRequest.Drain drain -> drainProtocol.drain(drain, responder);
             case ControllerRequest.Resume resume -> drainProtocol.resume(resume.epoch(), responder);
             case ControllerRequest.AwaitFences await -> drainProtocol.awaitFences(await.epoch(), responder);

@@ -21,11 +21,15 @@ import java.util.function.LongConsumer;
  *
  * <p>A node that is rolled back after the first poll stops when it sees the required version, and fails the second poll. A
  * node that joins after the required version is committed gets it with its first topology.
+ *
+ * <p>A leaving member that is down and does not answer counts as removed, because its removal can wait for a salvage, which
+ * needs the finalization. If it starts again on an older release, its peers refuse its connections.
  */
 record UpgradeFinalizer(
         ControllerHost host,
         TopologyWriter writer,
         StatusRelay statusRelay,
+        ReportTable reports,
         Release release,
         Consumer<Response> responder) {
     private static final int MAX_POLL_COUNT = 20;
@@ -63,8 +67,8 @@ record UpgradeFinalizer(
 
     private Collection<String> findBlockers(Topology topology, Collection<Response.NodeStatus> statuses) {
         Map<String, String> blockers = new LinkedHashMap<>();
-        topology.getCluster()
-                .members()
+        topology.getCluster().members().stream()
+                .filter(member -> !member.isLeaving() || !reports.isDown(member.id(), 0))
                 .forEach(member -> blockers.put(member.id(), "node " + member.id() + " is unreachable"));
         for (Response.NodeStatus status : statuses) {
             Release running = status.release();

@@ -54,6 +54,33 @@ class UpgradeFinalizerTest {
         assertThat(getVersion()).isEqualTo(ClusterVersion.of(NEXT));
     }
 
+    @Test
+    void leavingNodeThatIsDownDoesNotBlockTheFinalization() {
+        startBlockedRemoval("n8");
+        cluster.downNodes.add("n8");
+        cluster.runForSeconds(30);
+
+        assertThat(cluster.call(REQUEST)).isInstanceOf(ControllerResponse.Committed.class);
+        assertThat(getVersion()).isEqualTo(ClusterVersion.of(NEXT));
+        assertThat(cluster.getTopology().findMember("n8")).isNotNull();
+    }
+
+    @Test
+    void leavingNodeOnThePreviousReleaseAndRemainingNodeThatIsDownBlockTheFinalization() {
+        startBlockedRemoval("n8");
+        cluster.releases.remove("n8");
+        cluster.downNodes.add("n5");
+        cluster.runForSeconds(30);
+
+        assertRefused(cluster.call(REQUEST), "node n5 is unreachable", "node n8 runs release");
+    }
+
+    private void startBlockedRemoval(String nodeId) {
+        cluster.isMigrationSuspended = true;
+        cluster.changeMembers(new ControllerRequest.RemoveNodes(List.of(nodeId)))
+                .requireType(ControllerResponse.Committed.class);
+    }
+
     private void assertRefused(Response response, String... messageParts) {
         assertThatThrownBy(() -> response.requireType(ControllerResponse.Committed.class))
                 .hasMessageContainingAll(messageParts);
