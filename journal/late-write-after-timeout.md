@@ -15,5 +15,5 @@ Responses carry that clock, once a second and with every refusal. `NodeClock` de
 just before it proposes. A deadline that is too early costs one retry. This covers the twins: every write of the Java client and the gateway, a paused node, and a write that
 waits in a queue of the node. An `import` that gets SIGINT or SIGTERM waits for its calls to end; after SIGKILL they can arrive for the rest of their 10 s.
 
-Tests: `StaleWritesIT`. Each write is a few bytes longer. The deadline needs format version 6, and a client or gateway of an earlier release sends none.
+Tests: `StaleWritesIT`. Each write is a few bytes longer. The deadline needs a node of format version 6, and a client or gateway of an earlier release sends none.
 A write that was logged in time can still commit later, in its order in the log.

@@ -9,6 +9,7 @@ import io.arcstore.model.Split;
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
+import io.arcstore.node.wal.SharedLog;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.EntryOutcome;
 import io.arcstore.protocol.Mutation;
@@ -47,7 +48,7 @@ public sealed interface Command {
     record EvictResults(long timeMillis, boolean isUrgent) implements Command {}
 
     /** Advances the {@link KeyClock}, if its last tick has {@code previousIndex}, which is 0 before the first. */
-    @Tag(41873)
+    @Tag(SharedLog.KEY_TICK_TAG)
     @Since(6)
     record TickKeyClock(long previousIndex) implements Command {}
 

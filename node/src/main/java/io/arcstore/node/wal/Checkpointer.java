@@ -66,7 +66,7 @@ public final class Checkpointer {
     private long observedEntryCount;
     private long lastEntryNanos;
 
-    /** Whether a file of the log may hold an entry, and since when. */
+    /** Whether a file of the log may hold an entry other than a key tick, and since when. */
     private boolean needsPurge;
 
     private long needsPurgeSinceNanos;
@@ -94,8 +94,8 @@ public final class Checkpointer {
     /** Starts a checkpoint if one is due, and returns whether it did. */
     public boolean runMaintenance() {
         long nowNanos = nanoClock.getAsLong();
-        if (log.getEntryCount() != observedEntryCount) {
-            observedEntryCount = log.getEntryCount();
+        if (log.getNonTickEntryCount() != observedEntryCount) {
+            observedEntryCount = log.getNonTickEntryCount();
             lastEntryNanos = nowNanos;
             needsPurgeSinceNanos = needsPurge ? needsPurgeSinceNanos : nowNanos;
             needsPurge = true;
@@ -147,7 +147,7 @@ public final class Checkpointer {
         if (isPurge) {
             // The entries that are logged again count as new ones, so they cause another purge.
             needsPurge = false;
-            observedEntryCount = log.getEntryCount();
+            observedEntryCount = log.getNonTickEntryCount();
         }
         log.getPeerLineages().markAllUnlogged();
         source.appendCheckpoint(maxRetainedBytes);

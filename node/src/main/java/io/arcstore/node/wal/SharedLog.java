@@ -4,11 +4,13 @@ import io.arcstore.node.wal.WalRecord.AppendEnded;
 import io.arcstore.node.wal.WalRecord.EntriesAppended;
 import io.arcstore.protocol.DiskSpace;
 import io.arcstore.protocol.LogLineage;
+import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.RestartMemory;
 import io.arcstore.storage.api.RestartMemory.Watermark;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * its peers notice a disk that went back together with its restart memory; see {@link LogLineage}.
  */
 public final class SharedLog {
+    /** The tag of the command that an arc with idempotency keys logs periodically, also without a write. */
+    public static final int KEY_TICK_TAG = 41873;
+
     /** An append that takes longer than this marks the disk as stalled, which moves the leaderships away. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -46,6 +51,7 @@ public final class SharedLog {
     private long appendedBytes;
     private long syncedBytes;
     private long entryCount;
+    private long keyTickCount;
     private long maxSyncNanos;
     private long openSequence = 1;
     private long durableSequence;
@@ -270,6 +276,11 @@ public final class SharedLog {
         return entryCount;
     }
 
+    /** Returns {@link #getEntryCount} without the key ticks, which hold no data of a client. */
+    long getNonTickEntryCount() {
+        return entryCount - keyTickCount;
+    }
+
     /** Reads the entries of a replayed record again. */
     public LogSlice readSlice(long address) {
         if (lastReadSlice == null || address != lastReadAddress) {
@@ -298,6 +309,13 @@ public final class SharedLog {
     private void countEntries(WalRecord record) {
         if (record instanceof EntriesAppended appended) {
             entryCount += appended.slice().entries().size();
+            for (Entry entry : appended.slice().entries()) {
+                byte[] command = entry.command();
+                if (command.length >= Character.BYTES
+                        && ByteBuffer.wrap(command).getChar() == KEY_TICK_TAG) {
+                    keyTickCount++;
+                }
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.arcstore.node.write;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
@@ -112,7 +113,8 @@ public final class WriteService {
         RootDepths rootDepths = context.topology().get().getSettings().rootDepths();
         PendingWrite pending = new PendingWrite(replica, write, responder, arrival);
         if (!WriteValidator.isLarge(write)) {
-            pending.onValidated(WriteValidator.findRefusal(write, rootDepths));
+            pending.onValidated(WriteValidator.findRefusal(
+                    write, rootDepths, context.topology().getVersion()));
             return;
         }
         ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
@@ -174,17 +176,19 @@ public final class WriteService {
             long heapBytes = WriteValidator.getMaxHeapBytes(write) + Mutation.countBytes(write.mutations());
             Command command = createCommand(write);
             largeCommand = command;
+            ClusterVersion version = context.topology().getVersion();
             budget.acquire(
                     heapBytes,
                     () -> context.store()
-                            .computeOffLoop(() -> validateAndEncode(command, rootDepths), errorResponse -> {
+                            .computeOffLoop(() -> validateAndEncode(command, rootDepths, version), errorResponse -> {
                                 budget.release(heapBytes);
                                 onValidated(errorResponse);
                             }));
         }
 
-        private Optional<Outcome.Refused> validateAndEncode(Command command, RootDepths rootDepths) {
-            Optional<Outcome.Refused> errorResponse = WriteValidator.findRefusal(write, rootDepths);
+        private Optional<Outcome.Refused> validateAndEncode(
+                Command command, RootDepths rootDepths, ClusterVersion version) {
+            Optional<Outcome.Refused> errorResponse = WriteValidator.findRefusal(write, rootDepths, version);
             if (errorResponse.isEmpty() && !write.isCrossArc()) {
                 encodedCommand = Command.CODEC.encode(command);
             }

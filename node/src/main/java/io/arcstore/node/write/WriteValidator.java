@@ -1,6 +1,7 @@
 package io.arcstore.node.write;
 
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
@@ -11,6 +12,7 @@ import io.arcstore.model.json.JsonDocuments;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.wire.FormatVersions;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,6 +23,9 @@ final class WriteValidator {
 
     /** The check of one position takes as long as parsing this many bytes. */
     private static final int POSITION_COST_BYTES = 200;
+
+    /** Releases below this format version refuse an unpaired surrogate in a member name, also in a restore. */
+    private static final int SURROGATE_NAME_VERSION = 6;
 
     private WriteValidator() {}
 
@@ -42,14 +47,28 @@ final class WriteValidator {
                 .orElse(0));
     }
 
-    /** Returns a final refusal that names the first problem. Runs on any thread. */
-    static Optional<Outcome.Refused> findRefusal(Request.Write write, RootDepths rootDepths) {
+    /** Returns a refusal that names the first problem. Runs on any thread. */
+    static Optional<Outcome.Refused> findRefusal(Request.Write write, RootDepths rootDepths, ClusterVersion version) {
         try {
             validate(write, rootDepths);
-            return Optional.empty();
+            return findVersionRefusal(write, version);
         } catch (ArcstoreException invalid) {
             return Optional.of(new Outcome.Refused(invalid.getCode(), String.valueOf(invalid.getMessage()), true));
         }
+    }
+
+    /** The refusal is not final, because a leader that has learned of the finalization accepts the same write. */
+    private static Optional<Outcome.Refused> findVersionRefusal(Request.Write write, ClusterVersion version) {
+        if (version.enabled() >= SURROGATE_NAME_VERSION
+                || write.mutations().stream()
+                        .map(Mutation::json)
+                        .noneMatch(JsonDocuments::hasUnpairedSurrogateInName)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Outcome.Refused(
+                version.required() >= SURROGATE_NAME_VERSION ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_REQUEST,
+                "a member name has an unpaired surrogate, so " + FormatVersions.describeUnsupported(write),
+                false));
     }
 
     private static void validate(Request.Write write, RootDepths rootDepths) {

@@ -2,7 +2,10 @@ package io.arcstore.node.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.node.state.Command;
 import io.arcstore.protocol.DiskSpace;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogSlice;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.RestartMemory;
 import io.netty.buffer.ByteBuf;
@@ -55,6 +58,31 @@ class CheckpointerTest {
 
             assertThat(checkpointer.runMaintenance()).isTrue();
         }
+    }
+
+    @Test
+    void keyTicksNeitherDelayNorCauseAPurge() {
+        PaddedLogStore store = new PaddedLogStore(1, Long.MAX_VALUE);
+        AtomicLong nanos = new AtomicLong();
+        SharedLog log = new SharedLog(store, store, 1, nanos::get, () -> {}, Long.MAX_VALUE);
+        Checkpointer checkpointer = new Checkpointer(log, store, Runnable::run, store, nanos::get, CHECKPOINT_BYTES);
+        appendCommand(log, new Command.TickKeyClock(0));
+        assertThat(checkpointer.runMaintenance()).isFalse();
+        nanos.addAndGet(TimeUnit.SECONDS.toNanos(30));
+        assertThat(checkpointer.runMaintenance()).isFalse();
+
+        appendCommand(log, new Command.TrimResults(1));
+        assertThat(checkpointer.runMaintenance()).isFalse();
+        nanos.addAndGet(TimeUnit.SECONDS.toNanos(30));
+        appendCommand(log, new Command.TickKeyClock(Long.MAX_VALUE));
+
+        assertThat(checkpointer.runMaintenance()).isTrue();
+    }
+
+    private static void appendCommand(SharedLog log, Command command) {
+        Entry entry = new Entry(1, Entry.ALL_KEYS, Command.CODEC.encode(command), null);
+        log.append(new WalRecord.EntriesAppended(
+                new ReplicaId(1, 1), new LogSlice(log.getEntryCount(), 1, List.of(entry), 0, 1)));
     }
 
     private static void appendUntilCheckpoint(PaddedLogStore store) {

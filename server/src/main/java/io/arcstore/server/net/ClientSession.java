@@ -250,7 +250,7 @@ final class ClientSession implements Session, ReplyChannel {
     private long sampleClock(Response response) {
         long clockMillis = getClockMillis();
         boolean isDue = clockMillis >= nextClockSampleMillis || response instanceof Response.ErrorResponse;
-        if (!isDue || ConnectionVersion.getClusterVersion(version.node()).enabled() < Request.Write.DEADLINE_VERSION) {
+        if (!isDue || version.version() < Request.Write.DEADLINE_VERSION) {
             return 0;
         }
         nextClockSampleMillis = clockMillis + CLOCK_SAMPLE_INTERVAL_MILLIS;

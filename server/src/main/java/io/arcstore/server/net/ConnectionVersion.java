@@ -53,7 +53,10 @@ record ConnectionVersion(int version, NodeEndpoint node) {
     }
 
     /** A client can learn of the end of a finalization before this node does. It retries after UNAVAILABLE. */
-    static void requireEnabled(Request request, ClusterVersion cluster) {
+    static void requireEnabled(Request received, ClusterVersion cluster) {
+        // deadlineMillis is neither logged nor forwarded, so it depends only on the version of the connection.
+        Request request =
+                received instanceof Request.Write write ? write.withDeadline(Request.Write.NO_DEADLINE) : received;
         if (!FormatVersions.isSupported(request, cluster.enabled())) {
             throw new ArcstoreException(
                     FormatVersions.isSupported(request, cluster.required())

@@ -1,5 +1,6 @@
 package io.arcstore.server.net;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.ClusterVersion;
@@ -9,10 +10,20 @@ import io.arcstore.protocol.CallTiming;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectionVersionTest {
+    @Test
+    void deadlineNeedsNoFinalization() {
+        Request write =
+                new Request.Write(1, 1, new RequestId(1, 1), 0, false, false, Position.MIN, List.of()).withDeadline(1);
+
+        assertThatCode(() -> ConnectionVersion.requireEnabled(write, ClusterVersion.INITIAL))
+                .doesNotThrowAnyException();
+    }
+
     @ParameterizedTest
     @CsvSource({"4, INVALID_REQUEST", "5, UNAVAILABLE", "6, UNAVAILABLE"})
     void newerRequestIsRetriableDuringAFinalization(int requiredVersion, ErrorCode expectedCode) {

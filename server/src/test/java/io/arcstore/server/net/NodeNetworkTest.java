@@ -222,6 +222,15 @@ class NodeNetworkTest {
     }
 
     @Test
+    void firstResponseHasTheClockBeforeAnyVersionIsEnabled() throws IOException {
+        Socket socket = openSession();
+        RequestFrame request = new RequestFrame(1, new Request.GetNodeStatus());
+        sendBytes(socket, output -> Frames.writeFrame(Frames.REQUEST, request, output));
+
+        assertThat(readFrame(socket, Frames.RESPONSE).clockMillis()).isPositive();
+    }
+
+    @Test
     void aConnectionWithoutAHelloIsClosed() throws IOException {
         assertThat(openSocket().getInputStream().read()).isEqualTo(-1);
     }
