@@ -276,6 +276,21 @@ class LostCommitsTest extends OutcomeScenario {
     }
 
     @Test
+    void survivorThatHasMissedASplitRecoversIfTheLostNodeOwnsTheMovedChild() {
+        assertParentRecoversAfterChildMove(List.of("n2", "n4", "n5"));
+    }
+
+    @Test
+    @ExpectedFailure("the error of a read of the parent")
+    void survivorThatHasMissedASplitRecoversIfTheEmptiedNodeOwnsTheMovedChild() {
+        // The bug also fails checkCluster, which ExpectedFailure does not cover, so this uses a second cluster.
+        LostCommitsTest scenario = new LostCommitsTest();
+        scenario.awaitPreferredLeaders();
+        scenario.storeDocuments();
+        scenario.assertParentRecoversAfterChildMove(List.of("n1", "n4", "n5"));
+    }
+
+    @Test
     void survivorThatHasMissedAMoveNeedsNoVoteOfTheFormerOwner() {
         moveArc(ARC_ID, List.of("n1", "n4", "n3"));
         checker.awaitIdle();
@@ -384,6 +399,21 @@ class LostCommitsTest extends OutcomeScenario {
         exceedRetainedLog();
         splitBefore(PROFILE);
         return childChunks;
+    }
+
+    private void assertParentRecoversAfterChildMove(List<String> childOwnerIds) {
+        flushStores();
+        cluster.getNode("n3").kill();
+        MessageHold parentChunks = holdMessages(
+                envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk && chunk.arcId() == ARC_ID);
+        moveArc(splitBefore(PROFILE), childOwnerIds);
+        parentChunks.stopCapturing();
+
+        continueFromThirdOwner();
+
+        assertThat(awaitErrorCode(cluster.createClient().get(BILLING)))
+                .as("the error of a read of the parent")
+                .isNull();
     }
 
     private void restartThirdOwnerAfterFlush() {
