@@ -1,11 +1,6 @@
 # Open items
 
-Known misses and findings that nobody has fixed. [Performance](../docs/performance.md) has the current figures.
-
-## After an accepted loss
-
-If all owners crash and lose a document beyond parity, `scrub --accept-loss` cannot decide a write that read it and whose outcome is in no log ([logged-outcomes.md](logged-outcomes.md)). It saves and reports that write, and does not apply it.
-Such a write can have been acknowledged in two cases: around the finalization of an upgrade, and, by the code, when a child arc answers a retry before its parent has logged the outcome.
+Known misses and findings that nobody has fixed, beside the README's [known issues](../README.md#known-issues). [Performance](../docs/performance.md) has the current figures.
 
 ## Latency
 
@@ -31,22 +26,28 @@ Such a write can have been acknowledged in two cases: around the finalization of
 
 ## Recovery
 
-- An export to standard output that fails with `DATA_DAMAGED` ends in a truncated line.
 - A reported loss stays in effect until the next repair pass, about 1.3 s, even if an owner has become intact.
 - On a disk that another program fills, many writers or large batches can still wait for a flush, and end with an unknown outcome ([disk-space.md](disk-space.md)).
-- With one of three nodes paused, `cluster scrub` took 432 s to report that it could verify nothing.
 - An arc whose every owner is damaged beyond parity waits for an operator.
-- A third node's proof that two others were rolled back is only in its memory.
 - `SteadyDeletesIT` once lost its topology after a clean stop ([compressed-values.md](compressed-values.md#open)). The probable cause was fixed in 02fe131: a manifest that grew while it was copied was "restored" at the wrong offsets.
-- Text that five roots share can outlive the erasure deadline in a dictionary.
+
+## Leads
+
+None is confirmed.
+
+- A rewound controller may use arc ids again. An unfinalized cluster with factor 1 that loses its controller may have no way out. `DeclareNodesLost` has no epoch fence.
+- `OwnerCalls` repeats a step after 5 s, so a salvage may fail on a slower disk. A scrub does not compare extents. A backup does not wait for logged outcomes.
+- A write across partitions may prepare after its deadline. A participant that does not answer aborts every batch of its group.
+- A removal may merge zones if the zone's other node lacks space. Dictionary erasure pauses while a node is full.
+- A client that trickles bodies may hold a gateway's budget. Decoded requests of 390,000 operations can wait in a node's queue.
+- Reads of a split root got 503 amid restarts and moves on saturated cores.
 
 ## Not tested
 
+- `--accept-loss` seed 651 fails, as the known issue of the coordinator's log. Those runs do not check that the entries before a gap in the log survive.
+- Damage and log loss on the same arc.
 - The DNS cache's lifetime of 1 s, against a real name server.
 - Dictionaries in the simulator; only the fault harness has them.
-- `BadSectorIT` is skipped without `btrfs-progs`.
-- The replay after an accepted loss in seeded runs: none of 2,000 emptied a range. Only scenarios and `LastCopyIT` cover it.
-- The order of retried writes in the queue of transactions. Only seed 82445 showed their starvation.
 - The fleet of 240 nodes, on 0.3.0.
 
 ## Code to simplify

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Fence;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse.Blocker;
 import io.arcstore.protocol.ControllerResponse.DrainReport;
@@ -232,6 +234,25 @@ class DrainTest {
 
         assertThat(cluster.call(new ControllerRequest.Drain(epoch, List.of("n2"))))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
+    }
+
+    /** After a recovery of the controller, an arc can hold a fence of an epoch that the topology has lost. */
+    @Test
+    @ExpectedFailure("the fence is closed after the resume")
+    void resumeOpensTheFenceOfADrainThatTheControllerHasLost() {
+        long lostEpoch = cluster.getTopology().getEpoch() + 1;
+        FakeArc arc = cluster.arcs.get(1L);
+        arc.descriptor = arc.descriptor.withFence(new Fence(lostEpoch, true));
+        cluster.runForSeconds(10);
+
+        assertThat(cluster.call(
+                        new ControllerRequest.Resume(cluster.getTopology().getEpoch())))
+                .isInstanceOf(FenceProgress.class);
+        cluster.runForSeconds(10);
+
+        assertThat(arc.descriptor.fence().isClosed())
+                .as("the fence is closed after the resume")
+                .isFalse();
     }
 
     private FenceProgress drain(String nodeId) {

@@ -37,6 +37,19 @@ class TokenRefusalTest {
     }
 
     @Test
+    void refusalByAMajorityNeedsNoAnswerOfTheThirdOwner() {
+        fixture.requestListener = sent -> {
+            if (!sent.node().equals("n3")) {
+                fixture.schedule(
+                        0, () -> fixture.sendResponse(sent, Response.ErrorResponse.of(ErrorCode.UNAUTHENTICATED, "")));
+            }
+        };
+        var read = fixture.startRead("users/1");
+        fixture.advanceMillis(RouterFixture.TIMEOUT_MILLIS / 2);
+        assertThat(read.getErrorCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
     @ExpectedFailure("skipped by the rotation")
     void refusalByOneNodeFailsNoResolutionOfTheRootToken() {
         var resolution = new RouterFixture.Completion<AccessToken>();
