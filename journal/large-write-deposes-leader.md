@@ -10,10 +10,10 @@ of its sender, and the entry arrived with an old term. The retry did the same to
 **Fix.** `Connection` reports each part of a frame of more than 64 KiB. That restarts the 400 ms of a peer that is heard, and the time in transit does not count towards
 the 5 s without a heartbeat. It makes no lost peer reachable. No format changes.
 
-**Cost.** A peer that sends one frame very slowly stays reachable until `Connection` gives up on that frame, after 30 s. Its other messages wait for that long.
+**Cost.** A peer that sends one frame very slowly [is lost after about 2 s](slow-link-keeps-leader.md) instead of 400 ms.
 
 **Twins.** [Snapshot chunks](repeated-snapshot-chunks.md) are fixed by the same reports. [The client](copies-on-a-slow-client-link.md) is not.
 `LeaderCheck` and `SlowNodeDetector` measure delays, and may still move leaderships away from a node whose frames wait behind a large one.
 
-**Tests.** `SlowLinkTest.leaderKeepsItsTermWhileItsEntryArrives` and `PeerTransportTest.largeFrameReportsProgressBeforeItIsComplete`.
+**Tests.** `SlowLinkTest.leaderKeepsItsTermWhileItsEntryArrivesWithinTheLimit` and `PeerTransportTest.largeFrameReportsProgressBeforeItIsComplete`.
 On real processes, three such batches took 1.9 to 2.9 s each, with three changes of leader in all.

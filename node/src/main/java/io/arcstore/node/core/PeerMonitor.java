@@ -31,6 +31,12 @@ public final class PeerMonitor {
     /** A peer that only ever replies has lost its timers, and so cannot do the work of a leader. */
     private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** For how long the frames between two heartbeats of a peer may postpone its timeouts, unless other links are slow too. */
+    private static final long MAX_TRANSIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** For how long a link counts as slow after it has exceeded {@link #MAX_TRANSIT_NANOS}. */
+    private static final long SLOW_LINK_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
     private static final long MAX_DETECTION_NANOS = 2 * (ActivityTimer.IDLE_INTERVAL_NANOS + SILENCE_TIMEOUT_NANOS);
 
     /**
@@ -74,6 +80,8 @@ public final class PeerMonitor {
         long lastHeardNanos;
 
         long lastHeartbeatNanos;
+        long transitSinceHeartbeatNanos;
+        long slowLinkDeadlineNanos;
         long incarnation;
         long leadershipDigest;
         long heartbeatsSinceRound;
@@ -87,6 +95,7 @@ public final class PeerMonitor {
         Peer(String id, long nowNanos) {
             this.id = id;
             this.reachabilityChangeNanos = nowNanos;
+            this.slowLinkDeadlineNanos = nowNanos;
         }
 
         boolean isSlow() {
@@ -254,13 +263,28 @@ public final class PeerMonitor {
     /**
      * Postpones the timeouts of a peer whose heartbeats have waited behind a frame for another {@code transitNanos}. It makes
      * no peer reachable, because only a complete frame shows the history and the incarnation of its sender.
+     *
+     * <p>Beyond {@link #MAX_TRANSIT_NANOS} the timeouts run, so that a node with a faster link takes the leaderships. If the link
+     * of another peer has been as slow, a further election would only repeat the transfer, and there is no limit.
      */
     public void onFrameProgress(String peerId, long transitNanos) {
         Peer peer = peers.get(peerId);
-        if (peer != null && peer.isHeard) {
-            peer.lastFrameNanos = scheduler.getNanos();
-            peer.lastHeardNanos = peer.lastFrameNanos;
-            peer.lastHeartbeatNanos += Math.min(transitNanos, peer.lastFrameNanos - peer.lastHeartbeatNanos);
+        if (peer == null) {
+            return;
+        }
+        long nowNanos = scheduler.getNanos();
+        peer.transitSinceHeartbeatNanos = peer.isSharingArc ? peer.transitSinceHeartbeatNanos + transitNanos : 0;
+        if (peer.transitSinceHeartbeatNanos > MAX_TRANSIT_NANOS) {
+            peer.slowLinkDeadlineNanos = nowNanos + SLOW_LINK_EXPIRY_NANOS;
+            if (peers.values().stream()
+                    .noneMatch(other -> other != peer && other.slowLinkDeadlineNanos - nowNanos > 0)) {
+                return;
+            }
+        }
+        if (peer.isHeard) {
+            peer.lastFrameNanos = nowNanos;
+            peer.lastHeardNanos = nowNanos;
+            peer.lastHeartbeatNanos += Math.min(transitNanos, nowNanos - peer.lastHeartbeatNanos);
         }
     }
 
@@ -270,6 +294,7 @@ public final class PeerMonitor {
         peer.health = heartbeat.health();
         peer.link.recordReport(heartbeat.delays());
         peer.lastHeartbeatNanos = peer.lastFrameNanos;
+        peer.transitSinceHeartbeatNanos = 0;
         updateState(peer, false);
         long maxReplies = activity.isIdle() ? MAX_REPLIES_PER_IDLE_ROUND : MAX_REPLIES_PER_ACTIVE_ROUND;
         if (heartbeat.isPeriodic() && !isMonitoring(peer) && ++peer.heartbeatsSinceRound <= maxReplies) {

@@ -17,14 +17,37 @@ class SlowLinkTest extends Scenario {
     private static final List<String> FOLLOWERS = List.of("n2", "n3");
 
     @Test
-    void leaderKeepsItsTermWhileItsEntryArrives() {
+    void leaderKeepsItsTermWhileItsEntryArrivesWithinTheLimit() {
+        assertTermSurvivesTransit(1400 * MILLISECOND);
+    }
+
+    @Test
+    void leaderKeepsItsTermIfOtherLinksAreSlowToo() {
+        cluster.getNode("n2").getProcess().getEndpoint().onPeerFrameProgress("n3", /* isBulk= */ false, 2 * SECOND);
+        cluster.getNode("n3").getProcess().getEndpoint().onPeerFrameProgress("n2", /* isBulk= */ false, 2 * SECOND);
+
+        assertTermSurvivesTransit(7 * SECOND);
+    }
+
+    @Test
+    void leaderWithTheOnlySlowLinkIsReplaced() {
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        long term = getFollowerTerm();
+        holdFramesToFollowers();
+
+        reportProgress(FOLLOWERS, /* isBulk= */ false, 2500 * MILLISECOND);
+
+        assertThat(getFollowerTerm()).isGreaterThan(term);
+    }
+
+    private void assertTermSurvivesTransit(long transitNanos) {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         long term = getFollowerTerm();
         MessageHold frames = holdFramesToFollowers();
         client.setTimeout(10 * SECOND);
         Reply<Long> write = client.put(PROFILE, NEW_VALUE);
 
-        reportProgress(FOLLOWERS, /* isBulk= */ false, 7 * SECOND);
+        reportProgress(FOLLOWERS, /* isBulk= */ false, transitNanos);
         frames.release();
 
         write.awaitValue();
@@ -35,7 +58,7 @@ class SlowLinkTest extends Scenario {
     void leaderIsReplacedWhenItsFrameStopsArriving() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         holdFramesToFollowers();
-        reportProgress(FOLLOWERS, /* isBulk= */ false, 2 * SECOND);
+        reportProgress(FOLLOWERS, /* isBulk= */ false, 500 * MILLISECOND);
         long term = getFollowerTerm();
 
         cluster.runFor(SECOND);
