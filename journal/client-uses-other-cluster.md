@@ -16,7 +16,7 @@ node can join a cluster after its handshake.
 | Where | Mistake | Now |
 |---|---|---|
 | A foreign node with another root token | Its `UNAUTHENTICATED` ended calls that the other owners could serve. | The `Hello` names the cluster, and the node checks that before the token. |
-| The first topology of a client or a joining node | The fastest seed decided, and could be the foreign node. | `SeedComparison` asks up to four seeds that this topology does not list. The cluster that lists the other's seed wins; otherwise the call fails. A silent unlisted seed costs 1 s. |
+| The first topology of a client or a joining node | The fastest seed decided, and could be the foreign node. | `SeedComparison` asks up to four other seeds, and fails unless [one cluster explains all answers](last-node-of-a-replaced-cluster.md). A silent unlisted seed costs 1 s. |
 | The loops of a client | Each could choose another cluster. | `SharedTopology` keeps the first. |
 | `ResolveToken`, and requests to a node by id | A foreign node could vouch for a token, or take a `cluster recover`. | The same check as for reads |
 | `Hello.Peer` | Frames named their cluster, but a foreign node with a member's id replaced that member's connection. | Refused |

@@ -6,7 +6,7 @@
 
 **Cause.** `ClusterJoiner` took the first foreign cluster id or refused token as proof of a wrong data directory.
 
-**Fix.** A member exits only if every seed refuses it, and the seeds either were never members or include all of at least two other members. Otherwise it warns. That also covers a
+**Fix.** A member exits only if all its seeds refuse it and were never members, or if [most other members do](last-node-of-a-replaced-cluster.md). Otherwise it warns. That also covers a
 seed that a rotation has skipped.
 
 **Twin.** An empty node joined the cluster of whichever seed it asked first. It now [compares its seeds](client-uses-other-cluster.md) as a client does.

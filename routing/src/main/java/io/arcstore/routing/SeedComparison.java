@@ -1,16 +1,23 @@
 package io.arcstore.routing;
 
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ClusterState;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
- * Decides which cluster a router belongs to. The address of a seed may have been given to another cluster, so the first topology is
- * compared with those of the seeds that it does not list. Usually it lists all, and nothing is sent.
+ * Decides which cluster a router belongs to. The address of a seed may have been given to another cluster, or a seed may be the last
+ * node of a cluster that was created again. A cluster is chosen only if it lists every seed that answers for another one, and if its own
+ * seeds outnumber those of them that it has not removed. The comparison ends as soon as no pending answer can contradict the first.
  */
 final class SeedComparison {
     private static final int MAX_COMPARED_SEEDS = 4;
@@ -21,7 +28,9 @@ final class SeedComparison {
     private final Topology firstTopology;
     private final Consumer<Topology> onSuccess;
     private final Consumer<ArcstoreException> onFailure;
-    private int pendingCount;
+    private final Map<Peer, Topology> topologiesBySeed = new LinkedHashMap<>();
+    private final List<Peer> pendingSeeds = new ArrayList<>();
+    private boolean isFinished;
 
     SeedComparison(
             Dispatcher dispatcher,
@@ -39,15 +48,17 @@ final class SeedComparison {
     }
 
     void start(long timeoutNanos) {
-        List<Peer> unlistedSeeds = table.listPeers().stream()
-                .filter(seed -> seed != firstSeed && !firstTopology.getCluster().listsAddress(seed.address))
+        topologiesBySeed.put(firstSeed, firstTopology);
+        table.listPeers().stream()
+                .filter(seed -> seed != firstSeed)
+                .sorted(Comparator.comparing(seed -> firstTopology.getCluster().listsAddress(seed.address)))
                 .limit(MAX_COMPARED_SEEDS)
-                .toList();
-        pendingCount = unlistedSeeds.size();
-        if (unlistedSeeds.isEmpty()) {
+                .forEach(pendingSeeds::add);
+        if (isEligible(firstTopology)) {
             adoptTopology(firstTopology);
+            return;
         }
-        for (Peer seed : unlistedSeeds) {
+        for (Peer seed : List.copyOf(pendingSeeds)) {
             dispatcher.start(new DirectCall(
                     dispatcher,
                     seed,
@@ -58,25 +69,51 @@ final class SeedComparison {
     }
 
     private void onResponse(Peer seed, Response response) {
-        if (pendingCount == 0) {
+        if (isFinished) {
             return;
         }
-        if (response instanceof Response.TopologyResult result
-                && !result.delta().clusterId().equals(firstTopology.getClusterId())) {
-            pendingCount = 0;
-            Topology other = Topology.create(result.delta());
-            if (other.getCluster().listsAddress(firstSeed.address)) {
-                adoptTopology(other);
-            } else {
-                onFailure.accept(new ArcstoreException(
-                        ErrorCode.UNAVAILABLE,
-                        "seed " + firstSeed + " belongs to cluster " + firstTopology.getClusterId() + ", but seed "
-                                + seed + " to cluster " + other.getClusterId()
-                                + "; name only nodes of one cluster as seeds"));
-            }
-        } else if (--pendingCount == 0) {
-            adoptTopology(firstTopology);
+        pendingSeeds.remove(seed);
+        if (response instanceof Response.TopologyResult result) {
+            topologiesBySeed.put(
+                    seed,
+                    result.delta().clusterId().equals(firstTopology.getClusterId())
+                            ? firstTopology
+                            : Topology.create(result.delta()));
         }
+        isFinished = pendingSeeds.isEmpty() || isEligible(firstTopology);
+        if (!isFinished) {
+            return;
+        }
+        List<Topology> eligible =
+                topologiesBySeed.values().stream().filter(this::isEligible).toList();
+        if (eligible.stream().map(Topology::getClusterId).distinct().count() == 1) {
+            adoptTopology(eligible.get(0));
+        } else {
+            String answers = topologiesBySeed.entrySet().stream()
+                    .map(entry -> "seed " + entry.getKey() + " belongs to cluster "
+                            + entry.getValue().getClusterId())
+                    .collect(Collectors.joining(", "));
+            onFailure.accept(new ArcstoreException(
+                    ErrorCode.UNAVAILABLE, answers + "; name only nodes of one cluster as seeds"));
+        }
+    }
+
+    /** Returns whether the cluster of {@code candidate} may be chosen even if all pending seeds answer for another one. */
+    private boolean isEligible(Topology candidate) {
+        List<Peer> foreignSeeds = new ArrayList<>(pendingSeeds);
+        topologiesBySeed.forEach((seed, topology) -> {
+            if (!topology.getClusterId().equals(candidate.getClusterId())) {
+                foreignSeeds.add(seed);
+            }
+        });
+        ClusterState cluster = candidate.getCluster();
+        int ownSeedCount = topologiesBySeed.size() + pendingSeeds.size() - foreignSeeds.size();
+        long foreignMemberCount = foreignSeeds.stream()
+                .filter(seed -> cluster.members().stream()
+                        .anyMatch(member -> member.address().equals(seed.address)))
+                .count();
+        return ownSeedCount > foreignMemberCount
+                && foreignSeeds.stream().allMatch(seed -> cluster.listsAddress(seed.address));
     }
 
     /** A concurrent call may have decided already. */

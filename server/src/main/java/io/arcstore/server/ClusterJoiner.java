@@ -16,8 +16,9 @@ import io.arcstore.protocol.Response;
 import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.net.NodeLoop;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the cluster of a node through its seeds, on a thread of its own. A new node asks the controller to add it. A
  * member with an empty disk adopts the topology of any node, because the controller may be waiting for that member. A
- * node that was removed, or whose disk belongs to another cluster than all its seeds, fails with the reason. Other members keep
+ * node that was removed, or whose disk belongs to another cluster than most of its peers, fails with the reason. Other members keep
  * running if the address of a seed has been given to another cluster.
  */
 final class ClusterJoiner implements AutoCloseable {
@@ -115,38 +116,50 @@ final class ClusterJoiner implements AutoCloseable {
         isClosed = true;
     }
 
-    /** Asks each seed at most once whether this member may still run. */
+    /** Asks each seed at most once whether this member may still run, and after a refusal also the other members. */
     void checkSeeds(Topology stored) {
+        ClusterState cluster = stored.getCluster();
         List<String> seeds = listOtherAddresses(configuration.seeds().stream());
-        List<String> refusals = new ArrayList<>();
-        for (String seed : seeds) {
-            Response response;
-            try (ArcstoreClient client = openClient(List.of(seed))) {
-                response = client.callNode(seed, new Request.GetTopology(0), CALL_TIMEOUT);
-            }
-            if (response instanceof Response.TopologyResult(TopologyDelta whole)) {
-                if (whole.clusterId().equals(stored.getClusterId())) {
-                    checkIdentity(Topology.create(whole));
-                    break;
-                }
-                refusals.add(seed + ": data directory " + configuration.dataDirectory() + " belongs to cluster "
-                        + stored.getClusterId() + ", not to cluster " + whole.clusterId());
-            } else if (response instanceof Response.ErrorResponse error && isRefusal(error.code())) {
-                refusals.add(seed + ": " + error.message());
-            }
-        }
-        if (!seeds.isEmpty() && refusals.size() == seeds.size() && !mayBeReusedAddresses(seeds, stored.getCluster())) {
-            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, "cannot join through " + refusals.getFirst());
-        }
-        refusals.forEach(refusal -> LOGGER.warn("Ignoring seed {}. Check --seeds.", refusal));
-    }
-
-    /** Returns whether some of {@code seeds} have belonged to {@code cluster}, which can still exist without them. */
-    private boolean mayBeReusedAddresses(List<String> seeds, ClusterState cluster) {
         List<String> otherMembers =
                 listOtherAddresses(cluster.members().stream().map(Member::address));
-        return seeds.stream().anyMatch(cluster::listsAddress)
-                && (otherMembers.size() < 2 || !seeds.containsAll(otherMembers));
+        SequencedMap<String, String> refusalsByAddress = new LinkedHashMap<>();
+        boolean isConfirmed = false;
+        for (String address : listOtherAddresses(Stream.concat(seeds.stream(), otherMembers.stream()))) {
+            if (isClosed || isConfirmed || (refusalsByAddress.isEmpty() && !seeds.contains(address))) {
+                break;
+            }
+            Response response;
+            try (ArcstoreClient client = openClient(List.of(address))) {
+                response = client.callNode(address, new Request.GetTopology(0), CALL_TIMEOUT);
+            }
+            if (response instanceof Response.TopologyResult(TopologyDelta whole)) {
+                isConfirmed = whole.clusterId().equals(stored.getClusterId());
+                if (isConfirmed) {
+                    checkIdentity(Topology.create(whole));
+                } else {
+                    refusalsByAddress.put(
+                            address,
+                            address + ": data directory " + configuration.dataDirectory() + " belongs to cluster "
+                                    + stored.getClusterId() + ", not to cluster " + whole.clusterId());
+                }
+            } else if (response instanceof Response.ErrorResponse error && isRefusal(error.code())) {
+                refusalsByAddress.put(address, address + ": " + error.message());
+            }
+        }
+        boolean hasOnlyForeignSeeds = !seeds.isEmpty()
+                && seeds.stream().allMatch(seed -> refusalsByAddress.containsKey(seed) && !cluster.listsAddress(seed));
+        long foreignMemberCount =
+                otherMembers.stream().filter(refusalsByAddress::containsKey).count();
+        // A cluster outlives the reuse of one address, or of a minority of them.
+        boolean isClusterReplaced = !isConfirmed && foreignMemberCount > Math.max(1, otherMembers.size() / 2);
+        if (hasOnlyForeignSeeds || isClusterReplaced) {
+            throw new ArcstoreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "cannot join through " + refusalsByAddress.firstEntry().getValue());
+        }
+        seeds.stream()
+                .filter(refusalsByAddress::containsKey)
+                .forEach(seed -> LOGGER.warn("Ignoring seed {}. Check --seeds.", refusalsByAddress.get(seed)));
     }
 
     /** Returns whether nothing is left to do. */

@@ -16,6 +16,7 @@ import io.arcstore.protocol.Response;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -33,10 +34,13 @@ class ReusedAddressTest {
     private static final int ROOT_COUNT = 40;
     private static final byte[] JSON = {'1'};
 
+    @TempDir
+    Path directory;
+
     private TestNodes nodes;
 
     @BeforeEach
-    void createFixture(@TempDir Path directory) {
+    void createFixture() {
         nodes = new TestNodes(directory);
     }
 
@@ -112,6 +116,28 @@ class ReusedAddressTest {
     }
 
     @Test
+    void clientsDoNotChooseTheLastNodeOfAReplacedCluster() throws Exception {
+        List<Member> seeds = replaceClusterExceptFirstNode().subList(0, 3);
+
+        for (int count = 0; count < 20; count++) {
+            assertThatThrownBy(() -> nodes.connectClient(seeds, TOKEN))
+                    .hasMessageContainingAll("cluster first", "cluster second");
+        }
+    }
+
+    @Test
+    void lastNodeOfAReplacedClusterIsRefusedAtItsStart() throws Exception {
+        List<Member> seeds = replaceClusterExceptFirstNode().subList(0, 3);
+        nodes.stopNode(seeds.getFirst());
+        NodeRunner runner = TestNode.createRunner(
+                seeds.getFirst(), directory.resolve("first/n1"), TestNodes.listAddresses(seeds), TOKEN);
+        CompletableFuture.delayedExecutor(TIMEOUT.toSeconds(), TimeUnit.SECONDS).execute(runner::requestStop);
+
+        assertThatThrownBy(runner::runNode)
+                .hasMessageContainingAll("belongs to cluster first", "not to cluster second");
+    }
+
+    @Test
     void seedsOfUnrelatedClustersAreRefused() throws Exception {
         List<Member> members = TestNodes.createMembers(2);
         nodes.createCluster("first", members.subList(0, 1), TOKEN);
@@ -130,6 +156,16 @@ class ReusedAddressTest {
         nodes.stopNode(members.getLast());
 
         assertThat(countDocuments(client)).isZero();
+    }
+
+    private List<Member> replaceClusterExceptFirstNode() throws Exception {
+        List<Member> members = TestNodes.createMembers(4);
+        nodes.createCluster("first", members, TOKEN);
+        for (Member member : members.subList(1, 4)) {
+            nodes.stopNode(member);
+        }
+        nodes.createCluster("second", members.subList(1, 4), TOKEN);
+        return members;
     }
 
     private static void awaitVoters(ArcstoreClient client) {

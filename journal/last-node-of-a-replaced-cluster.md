@@ -1,0 +1,19 @@
+# The last node of a replaced cluster took every new client
+
+**Found by** an independent tester, before the release. The fixes for [a foreign seed](foreign-seed-stops-member.md) and [a foreign node](client-uses-other-cluster.md) caused it.
+
+**Symptom.** While one node of four was down, the cluster was created again on the other three. That node then started on its old directory. Twelve of twelve new gateways chose its cluster:
+reads got 503, or with replication factor 1 old documents, and acknowledged puts were lost.
+
+**Cause.** `ClusterJoiner` refused a directory only if the seeds included all other members. `SeedComparison` took a topology that listed every seed as proof, and asked none of them.
+
+**Fix.** After a refusal, a starting member also asks the other members. It exits if none answers for its cluster, and a majority of them, at least two, refuse it.
+A client asks listed seeds too. It chooses a cluster only if that lists every foreign seed, and its own seeds outnumber those that it has not removed. Otherwise it fails and names each seed's cluster.
+
+**Rejected.** A plain majority of seeds. Two reused addresses of a large cluster look the same as a successor on two of three seeds, so either choice can be wrong.
+
+**Twins.** An empty node joins through the same comparison. An old node that never restarts keeps running, and new clients fail until it is stopped.
+
+**Cost.** A new client with several seeds fetches up to five topologies. It waits 1 s if half of its seeds are silent, and fails if one member and one reused address of a member answer.
+
+**Tests.** `ReusedAddressTest.lastNodeOfAReplacedClusterIsRefusedAtItsStart` and `clientsDoNotChooseTheLastNodeOfAReplacedCluster`.
