@@ -15,7 +15,7 @@ long as it is down, and their arcs must serve.
 
 **Twin.** Snapshots of all machines, `/dev/shm` included, continue without a recovery, so their history never diverges. A node that stays behind a
 [signed report](invented-history-report.md) for 1 s now asks the controller. If that lacks the epoch too, the node stops serving until `cluster recover`.
-Until then, for some seconds, the client can read old documents: it cannot tell such a node from one that is behind.
+Until then, for some seconds, the client can read old documents: it cannot tell such a node from one that is behind. With a prefix or `read` token [that has no end](prefix-token-cannot-report.md).
 
 **Tests.** `ForkedHistoryTest.clientThatHasSeenALaterEpochGetsNoAnswerFromAForkThatIgnoresItsReports`, whose first version passed without the fix, because a ping marked the
 nodes; `RolledBackDisksTest.snapshotsOfAllMachinesStopServingAtTheReportOfALaterEpoch`.

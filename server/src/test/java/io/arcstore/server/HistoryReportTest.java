@@ -7,15 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.AccessToken;
+import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.History;
 import io.arcstore.model.Member;
 import io.arcstore.model.Role;
 import io.arcstore.model.TokenText;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SignedHistory;
+import io.arcstore.server.security.ClientAuthorizer;
+import io.arcstore.server.security.NodeCredentials;
 import io.arcstore.storage.log.SharedMemoryFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,9 +95,22 @@ class HistoryReportTest {
                         reason.contains("epoch " + writer.findTopology().getEpoch()));
     }
 
-    private String createToken(String hexDigit) {
+    @Test
+    @ExpectedFailure("FORBIDDEN")
+    void signedHistoryIsAcceptedFromATokenWithPrefixes() {
+        ArcstoreClient reporter = nodes.connectClient(members, createToken("b", Coordinate.parse("users/1")));
+        SignedHistory signed = new ClientAuthorizer(
+                        TOKEN, new NodeCredentials(List.of(TOKEN), null), reporter::findTopology)
+                .signHistory();
+        Request report = new Request.ReportHistory(clusterId, signed.history(), signed.signature());
+
+        assertThat(reporter.callNode("n1", report, TIMEOUT)).isInstanceOf(Response.Done.class);
+    }
+
+    private String createToken(String hexDigit, Coordinate... prefixes) {
         String secret = hexDigit.repeat(64);
-        AccessToken token = new AccessToken(hexDigit, TokenText.computeDigest(secret), Role.WRITE, List.of(), false);
+        AccessToken token =
+                new AccessToken(hexDigit, TokenText.computeDigest(secret), Role.WRITE, List.of(prefixes), false);
         Response response = nodes.getNode(members.getFirst())
                 .getClient()
                 .callController(new ControllerRequest.CreateToken(token), TIMEOUT);

@@ -4,6 +4,8 @@ import static io.arcstore.server.gateway.GatewayFixture.formatHead;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.server.TestNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,6 +14,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -78,6 +81,23 @@ class HttpMemoryTest {
 
         assertThat(fixture.sendRequest("GET", PATH, "").statusCode()).isEqualTo(200);
         assertThat(idle.getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    @ExpectedFailure("the response to the write")
+    void connectionWithAWriteInProgressIsNotEvicted() throws Exception {
+        fixture = new GatewayFixture(Duration.ofMinutes(1), 1 << 20, 2);
+        fixture.completion = new CompletableFuture<>();
+        Socket writer = openSocket(formatHead("PUT " + PATH, "Content-Length: 1", "Connection: close") + "1");
+        TestNode.waitUntil(() -> !fixture.calls.isEmpty());
+        openSocket("");
+
+        assertThat(fixture.exchangeText("GET /health HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+        fixture.completion.complete(null);
+
+        assertThat(new String(writer.getInputStream().readAllBytes(), UTF_8))
+                .as("the response to the write")
+                .startsWith("HTTP/1.1 200");
     }
 
     @Test

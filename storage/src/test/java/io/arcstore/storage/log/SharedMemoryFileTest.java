@@ -3,6 +3,7 @@ package io.arcstore.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.storage.api.RestartMemory.Watermark;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +52,28 @@ class SharedMemoryFileTest {
         }
 
         assertThat(takeWatermark("cluster", "n1")).isEqualTo(WATERMARK);
+    }
+
+    @Test
+    @ExpectedFailure("the watermark after chmod")
+    void chmodOfTheBoundFileKeepsTheWatermark() throws IOException {
+        Path identity = Files.createFile(directory.resolve("identity"));
+        try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
+            file.bindToFile(identity);
+            file.takeWatermark("cluster");
+            file.writeWatermark(WATERMARK);
+        }
+        Object changeTime = Files.getAttribute(identity, "unix:ctime");
+        while (Files.getAttribute(identity, "unix:ctime").equals(changeTime)) {
+            Files.setPosixFilePermissions(identity, Files.getPosixFilePermissions(identity));
+        }
+
+        try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
+            file.bindToFile(identity);
+            assertThat(file.takeWatermark("cluster"))
+                    .as("the watermark after chmod")
+                    .isEqualTo(WATERMARK);
+        }
     }
 
     @Test
