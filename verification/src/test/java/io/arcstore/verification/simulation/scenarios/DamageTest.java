@@ -379,6 +379,44 @@ class DamageTest extends DamageScenario {
         deleteLostOrders();
     }
 
+    /** With the logged outcome, n2 catches up and patches its intact copy of the order that n1 has lost. */
+    @Test
+    void salvageTakesADocumentAfterItsSourceHasOverwrittenIt() {
+        damageOrders("n2", 0, 1);
+        damageOrders("n3", 1, 2);
+        MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
+        patchOrders(0, 1, 2).awaitValue();
+        cluster.runFor(2 * SECOND);
+        damageOrders("n1", 2, 4);
+        repairCalls.release();
+
+        acceptLoss("n1");
+        awaitRepair();
+
+        assertThat(getCounter("n1", "emptied_ranges")).isZero();
+        for (int index = 0; index < 3; index++) {
+            assertThat(client.awaitJson(getOrder(index))).isEqualTo("{\"value\":" + index + ",\"patched\":true}");
+        }
+        assertThat(client.awaitJson(getOrder(3))).isEqualTo(createValue(3));
+    }
+
+    @Test
+    void salvageBehindAFenceTakesOneVersion() {
+        operator.awaitDrain(OWNERS);
+        cluster.runFor(SECOND);
+        long fencedVersion = inspector.findReplica("n1", ARC_ID).findMachine().getLastVersion();
+        OWNERS.forEach(nodeId -> damageOrders(nodeId, 1, 2));
+
+        acceptLoss("n1");
+        awaitRepair();
+        cluster.runFor(SECOND);
+
+        assertThat(inspector.findReplica("n1", ARC_ID).findMachine().getLastVersion())
+                .isEqualTo(fencedVersion + 1);
+        operator.awaitResume();
+        deleteLostOrders();
+    }
+
     @Test
     void entryThatReadsALostDocumentHasNoOutcomeUntilTheLossIsAccepted() {
         OWNERS.forEach(nodeId -> damageOrders(nodeId, 20, 30));

@@ -1,9 +1,12 @@
 package io.arcstore.verification.simulation.scenarios;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
+import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.raft.RaftLog;
+import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
@@ -11,6 +14,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EmptyReplicaTermTest extends Scenario {
+    @Test
+    void successorOfADiscardedLogKeepsItsTerm() {
+        RaftLog log = getRaftLog("n2");
+
+        assertThat(log.createEmptySuccessor().getCurrentTerm())
+                .as("the term of the successor log")
+                .isPositive()
+                .isEqualTo(log.getCurrentTerm());
+    }
+
     /** At every step, at least one disk holds all acknowledged writes. Recovery terms are random, so the test repeats. */
     @Test
     void emptyReplicaKeepsItsStoredTermAcrossARestart() {
@@ -43,5 +56,37 @@ class EmptyReplicaTermTest extends Scenario {
                     .isEqualTo(json);
             checker.awaitConvergence();
         }
+    }
+
+    /** The voters receive no entry of the new term, so only their hard state records it. */
+    @Test
+    void voterKeepsATermWithoutEntriesAcrossARestart() {
+        long previousTerm = getRaftLog("n1").getCurrentTerm();
+        MessageHold appends = holdMessages(
+                envelope -> envelope.message() instanceof PeerMessage.Consensus(long arcId, RaftMessage.Append append)
+                        && arcId == ARC_ID
+                        && append.term() > previousTerm);
+        restartNodes(OWNERS);
+        awaitHeldMessage(appends);
+        MessageHold consensus = holdMessages(envelope -> envelope.message() instanceof PeerMessage.Consensus);
+        cluster.runFor(2 * SECOND);
+        List<Long> expectedTerms = listOwnerTerms();
+
+        restartNodes(OWNERS);
+
+        assertThat(listOwnerTerms()).as("the terms after the restart").isEqualTo(expectedTerms);
+        consensus.release();
+        appends.release();
+    }
+
+    private List<Long> listOwnerTerms() {
+        return OWNERS.stream()
+                .map(nodeId -> getRaftLog(nodeId).getCurrentTerm())
+                .toList();
+    }
+
+    private RaftLog getRaftLog(String nodeId) {
+        cluster.waitUntil(nodeId + " has opened its replica", () -> inspector.findReplica(nodeId, ARC_ID) != null);
+        return inspector.findReplica(nodeId, ARC_ID).getRaft().getLog();
     }
 }

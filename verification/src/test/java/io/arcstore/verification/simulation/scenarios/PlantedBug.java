@@ -46,6 +46,8 @@ enum PlantedBug implements Runnable {
     SKIP_SINGLE_PARTITION_PROBE,
     DELETE_BY_STALE_TOPOLOGY,
     FORGET_TERM_OF_EMPTY_REPLICA,
+    FORGET_TERM_OF_HARD_STATE,
+    FORGET_TERM_OF_DISCARDED_LOG,
     TRUST_OLD_DISK,
     SKIP_WATERMARK_CHECK,
     TRUST_UNSYNCED_TERM,
@@ -144,6 +146,8 @@ enum PlantedBug implements Runnable {
                 List.of(
                         replaceCalls("raft.RaftLog", "observeTerm", 0),
                         replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
+            case FORGET_TERM_OF_HARD_STATE -> List.of(replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
+            case FORGET_TERM_OF_DISCARDED_LOG -> List.of(replaceCalls("raft.RaftLog", "observeTerm", 0));
             case TRUST_OLD_DISK ->
                 // A peer would otherwise refuse the process before the scenario can show the loss.
                 List.of(
@@ -174,6 +178,8 @@ enum PlantedBug implements Runnable {
             case VOTE_FROM_OLD_DISK, RECOVER_WITHOUT_CONTROLLER -> "was committed with term|expected: UNAVAILABLE";
             case TRUST_OLD_DISK, SKIP_WATERMARK_CHECK -> "was committed with term|expected: UNAVAILABLE";
             case REPEAT_VALIDATION_OF_EARLIER_TERM -> "the validated version";
+            case FORGET_TERM_OF_DISCARDED_LOG -> "the term of the successor log";
+            case FORGET_TERM_OF_HARD_STATE -> "the terms after the restart";
             case TRUST_UNSYNCED_TERM -> "the incarnation id";
             case IGNORE_LOST_ENTRIES -> "expected: UNAVAILABLE";
             case FORGET_RECOVERY_TERM, FORGET_TERM_OF_EMPTY_REPLICA ->
@@ -203,7 +209,7 @@ enum PlantedBug implements Runnable {
             case DROP_LOG_IN_REBUILD -> "LogPosition";
             case SALVAGE_OLDER_REPLICA -> "the next version";
             case ACKNOWLEDGE_UNLOGGED_OUTCOME -> "expected: OUTCOME_UNKNOWN";
-            case SALVAGE_WITH_OUTDATED_LOG -> "no result from arc 1";
+            case SALVAGE_WITH_OUTDATED_LOG -> "the acknowledged document on the salvaged replica";
             case SALVAGE_OVERWRITTEN_DOCUMENT -> "expected: null";
             case SALVAGE_ONLY_FIRST_REPLY -> "expected: 0L";
             case SALVAGE_WITHOUT_UNREACHABLE_OWNER -> "expected: UNAVAILABLE";
@@ -320,6 +326,11 @@ enum PlantedBug implements Runnable {
             case FORGET_TERM_OF_EMPTY_REPLICA ->
                 runScript(
                         new EmptyReplicaTermTest(), EmptyReplicaTermTest::emptyReplicaKeepsItsStoredTermAcrossARestart);
+            case FORGET_TERM_OF_DISCARDED_LOG ->
+                runScript(new EmptyReplicaTermTest(), EmptyReplicaTermTest::successorOfADiscardedLogKeepsItsTerm);
+            case FORGET_TERM_OF_HARD_STATE ->
+                runScript(
+                        new EmptyReplicaTermTest(), EmptyReplicaTermTest::voterKeepsATermWithoutEntriesAcrossARestart);
             case TRUST_OLD_DISK ->
                 runScript(
                         new ProcessRestartTest(),

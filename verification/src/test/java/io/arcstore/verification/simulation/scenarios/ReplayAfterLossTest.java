@@ -218,6 +218,9 @@ class ReplayAfterLossTest extends OutcomeScenario {
         crashAndDamageOwners();
 
         acceptLoss("n3");
+        assertThat(getDisk("n3").getStore().getDocuments().findDocument(0, inspector.getPosition(PROFILE)))
+                .as("the acknowledged document on the salvaged replica")
+                .isNotNull();
         entries.release();
 
         assertNewValues(PROFILE);

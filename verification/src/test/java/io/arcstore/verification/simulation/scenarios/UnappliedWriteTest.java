@@ -54,6 +54,33 @@ class UnappliedWriteTest extends Scenario {
         assertThat(leaderClient.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
 
+    /** The batch patches too many documents to be resolved, and only the follower has cached them. */
+    @Test
+    void followerServesABatchOnlyAfterTheLeaderHasAppliedIt() {
+        List<String> coordinates = List.of(PROFILE, BILLING, ORDERS);
+        SimulatedClient leaderClient = createClientOf("n1");
+        SimulatedClient followerClient = createClientOf("n2");
+        for (String coordinate : coordinates) {
+            client.put(coordinate, OLD_VALUE).awaitValue();
+            followerClient.awaitJson(coordinate);
+        }
+        leaderClient.awaitJson(PROFILE);
+        cluster.runFor(SECOND);
+        long batchVersion = getLastVersion("n1") + 1;
+
+        enableUntilHealed(isSlow -> getDisk("n1").setAddedLatency(isSlow ? 400 * MILLISECOND : 0));
+        Reply<Long> batch = client.write(coordinates.stream()
+                .map(coordinate -> Mutation.patch(coordinate, NEW_VALUE))
+                .toList());
+        cluster.waitUntil("n2 has applied the batch", () -> getLastVersion("n2") == batchVersion);
+        assertThat(getLastVersion("n1")).as("the last version of n1").isLessThan(batchVersion);
+        cluster.waitUntil("n2 serves the batch", () -> NEW_VALUE.equals(followerClient.awaitJson(PROFILE)));
+
+        assertThat(getLastVersion("n1")).as("the last version of n1").isEqualTo(batchVersion);
+        assertThat(leaderClient.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+        assertThat(batch.awaitValue()).isEqualTo(batchVersion);
+    }
+
     @Test
     void uncachedReadSeesTheChangesThatTheStoreHasNotWritten() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
@@ -66,5 +93,9 @@ class UnappliedWriteTest extends Scenario {
 
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
         assertThat(client.awaitJson(BILLING)).isNull();
+    }
+
+    private long getLastVersion(String nodeId) {
+        return inspector.findReplica(nodeId, ARC_ID).findMachine().getLastVersion();
     }
 }
