@@ -46,6 +46,7 @@ None is confirmed.
 
 - `--accept-loss` seed 651 fails, as the known issue of the coordinator's log. Those runs do not check that the entries before a gap in the log survive.
 - Damage and log loss on the same arc.
+- The removal of `observeTerm` from `ReplicaHistory` alone: no scenario notices it. `SALVAGE_WITHOUT_FREEZING` is caught by its flag, not by its effect.
 - The DNS cache's lifetime of 1 s, against a real name server.
 - Dictionaries in the simulator; only the fault harness has them.
 - The fleet of 240 nodes, on 0.3.0.

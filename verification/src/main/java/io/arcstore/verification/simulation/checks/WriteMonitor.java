@@ -16,6 +16,8 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogPosition;
+import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
@@ -24,18 +26,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Checks that no write passes a successful drain (P4), and that none is accepted on a superseded epoch (P6). */
 final class WriteMonitor {
     private static final long POLL_INTERVAL_NANOS = 50 * MILLISECOND;
 
-    /** An accepted loss changes an arc also behind a fence, so {@code salvageIndex} is that of the last such entry, or 0. */
-    private record ClosedFence(long arcId, long epoch, long salvageIndex) {}
+    private record ClosedFence(long arcId, long epoch) {}
 
     private final SimulatedCluster cluster;
     /** The writes of which a retry has arrived on a current epoch. */
@@ -45,8 +43,12 @@ final class WriteMonitor {
     private final Set<Record> admissibleKeys = new HashSet<>();
 
     private final Set<RequestId> evictedIds = new HashSet<>();
+
+    /** The last version behind each fence, minus the versions that salvage entries have taken. */
     private final Map<ClosedFence, Long> fencedVersions = new HashMap<>();
-    private final Map<Long, NavigableSet<Long>> salvageIndexesByArcId = new HashMap<>();
+
+    /** For each replicated salvage entry that takes a version, whether it is committed. */
+    private final Map<Long, Map<LogPosition, Boolean>> salvageEntriesByArcId = new HashMap<>();
 
     WriteMonitor(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -62,7 +64,7 @@ final class WriteMonitor {
         return _ -> {};
     }
 
-    /** Checks from now on that all replicas behind one closed fence have the same last version, whenever they are seen. */
+    /** Checks from now on that all replicas behind one closed fence have the same last version, plus 1 per applied salvage with a loss. */
     void pollFences() {
         if (cluster.getTopology().getCluster().isDraining()) {
             for (String nodeId : cluster.getNodeIds()) {
@@ -85,28 +87,51 @@ final class WriteMonitor {
                         && entry.command().length > 0
                         && Command.CODEC.decode(entry.command()) instanceof Command.RecordSalvage salvage
                         && !salvage.lostIntervals().isEmpty()) {
-                    getSalvageIndexes(arcId).add(index);
+                    salvageEntriesByArcId
+                            .computeIfAbsent(arcId, _ -> new HashMap<>())
+                            .putIfAbsent(new LogPosition(entry.term(), index), false);
+                }
+            }
+            if (salvageEntriesByArcId.containsKey(arcId)) {
+                ArcReplica leader = cluster.getInspector().findReplica(envelope.senderId(), arcId);
+                if (leader != null) {
+                    recordCommittedSalvages(leader);
                 }
             }
         }
     }
 
-    private NavigableSet<Long> getSalvageIndexes(long arcId) {
-        return salvageIndexesByArcId.computeIfAbsent(arcId, _ -> new TreeSet<>());
+    private Map<LogPosition, Boolean> getSalvageEntries(long arcId) {
+        return salvageEntriesByArcId.getOrDefault(arcId, Map.of());
+    }
+
+    /** The result outlasts the compaction of the log, and also serves replicas that have installed a snapshot. */
+    private void recordCommittedSalvages(ArcReplica replica) {
+        RaftLog log = replica.getRaft().getLog();
+        for (Map.Entry<LogPosition, Boolean> salvage :
+                getSalvageEntries(replica.getArcId()).entrySet()) {
+            LogPosition position = salvage.getKey();
+            long term = log.getTerm(position.index());
+            if (position.index() <= log.getCommitIndex() && term != RaftLog.UNKNOWN_TERM) {
+                salvage.setValue(term == position.term());
+            }
+        }
     }
 
     private void checkFence(ArcReplica replica) {
         ArcStateMachine machine = replica.findMachine();
         if (machine != null && machine.getArc().fence().isClosed()) {
-            ClosedFence fence = new ClosedFence(
-                    replica.getArcId(),
-                    machine.getArc().fence().epoch(),
-                    Objects.requireNonNullElse(
-                            getSalvageIndexes(replica.getArcId()).floor(machine.getAppliedIndex()), 0L));
-            long version = fencedVersions.computeIfAbsent(fence, _ -> machine.getLastVersion());
-            if (version != machine.getLastVersion()) {
-                throw new AssertionError("P4: the last version changed from " + version + " to "
-                        + machine.getLastVersion() + " behind " + fence);
+            recordCommittedSalvages(replica);
+            long salvageCount = getSalvageEntries(replica.getArcId()).entrySet().stream()
+                    .filter(salvage -> salvage.getValue() && salvage.getKey().index() <= machine.getAppliedIndex())
+                    .count();
+            ClosedFence fence =
+                    new ClosedFence(replica.getArcId(), machine.getArc().fence().epoch());
+            long expectedVersion =
+                    fencedVersions.computeIfAbsent(fence, _ -> machine.getLastVersion() - salvageCount) + salvageCount;
+            if (expectedVersion != machine.getLastVersion()) {
+                throw new AssertionError("P4: the last version is " + machine.getLastVersion() + " behind " + fence
+                        + "; expected " + expectedVersion + " after " + salvageCount + " salvage entries");
             }
         }
     }

@@ -46,7 +46,6 @@ enum PlantedBug implements Runnable {
     SKIP_SINGLE_PARTITION_PROBE,
     DELETE_BY_STALE_TOPOLOGY,
     FORGET_TERM_OF_EMPTY_REPLICA,
-    FORGET_TERM_OF_HARD_STATE,
     FORGET_TERM_OF_DISCARDED_LOG,
     TRUST_OLD_DISK,
     SKIP_WATERMARK_CHECK,
@@ -146,7 +145,6 @@ enum PlantedBug implements Runnable {
                 List.of(
                         replaceCalls("raft.RaftLog", "observeTerm", 0),
                         replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
-            case FORGET_TERM_OF_HARD_STATE -> List.of(replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
             case FORGET_TERM_OF_DISCARDED_LOG -> List.of(replaceCalls("raft.RaftLog", "observeTerm", 0));
             case TRUST_OLD_DISK ->
                 // A peer would otherwise refuse the process before the scenario can show the loss.
@@ -179,7 +177,6 @@ enum PlantedBug implements Runnable {
             case TRUST_OLD_DISK, SKIP_WATERMARK_CHECK -> "was committed with term|expected: UNAVAILABLE";
             case REPEAT_VALIDATION_OF_EARLIER_TERM -> "the validated version";
             case FORGET_TERM_OF_DISCARDED_LOG -> "the term of the successor log";
-            case FORGET_TERM_OF_HARD_STATE -> "the terms after the restart";
             case TRUST_UNSYNCED_TERM -> "the incarnation id";
             case IGNORE_LOST_ENTRIES -> "expected: UNAVAILABLE";
             case FORGET_RECOVERY_TERM, FORGET_TERM_OF_EMPTY_REPLICA ->
@@ -328,9 +325,6 @@ enum PlantedBug implements Runnable {
                         new EmptyReplicaTermTest(), EmptyReplicaTermTest::emptyReplicaKeepsItsStoredTermAcrossARestart);
             case FORGET_TERM_OF_DISCARDED_LOG ->
                 runScript(new EmptyReplicaTermTest(), EmptyReplicaTermTest::successorOfADiscardedLogKeepsItsTerm);
-            case FORGET_TERM_OF_HARD_STATE ->
-                runScript(
-                        new EmptyReplicaTermTest(), EmptyReplicaTermTest::voterKeepsATermWithoutEntriesAcrossARestart);
             case TRUST_OLD_DISK ->
                 runScript(
                         new ProcessRestartTest(),

@@ -10,6 +10,8 @@ import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
@@ -217,7 +219,16 @@ class ReplayAfterLossTest extends OutcomeScenario {
         write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
         crashAndDamageOwners();
 
-        acceptLoss("n3");
+        // The outdated log of n3 is the first answer.
+        MessageHold laterAnswers = holdMessages(envelope ->
+                !envelope.receiverId().equals("n3") && hasCall(envelope, RepairRequest.PrepareReplay.class));
+        Reply<Response> repair = operator.callNode("n3", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+        awaitHeldMessage(laterAnswers);
+        cluster.runFor(SECOND);
+        laterAnswers.release();
+        repair.awaitValue().requireType(Response.class);
+        assertThat(getCounter("n3", "emptied_ranges")).isEqualTo(1);
+        cluster.runFor(3 * SECOND);
         assertThat(getDisk("n3").getStore().getDocuments().findDocument(0, inspector.getPosition(PROFILE)))
                 .as("the acknowledged document on the salvaged replica")
                 .isNotNull();
