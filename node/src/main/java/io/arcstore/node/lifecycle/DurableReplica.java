@@ -69,7 +69,14 @@ public final class DurableReplica {
     }
 
     public void appendEntries(LogSlice slice, Runnable onDurable) {
-        sharedLog.append(new EntriesAppended(getId(), slice));
+        EntriesAppended record = new EntriesAppended(getId(), slice);
+        Membership membership = log.getMembership();
+        if (membership != null
+                && (membership.voters().size() == 1 || membership.outgoing().size() == 1)) {
+            sharedLog.appendOnlyCopy(record);
+        } else {
+            sharedLog.append(record);
+        }
         sharedLog.runWhenDurable(onDurable);
     }
 

@@ -62,6 +62,7 @@ public final class SharedLog {
     private long laterEpoch;
     private boolean isRestartMemoryAttached;
     private boolean isBehindWatermark;
+    private boolean hasOnlyCopy;
     private @Nullable AppendEnded lastReplayedAppend;
     private long lastReadAddress = -1;
     private @Nullable LogSlice lastReadSlice;
@@ -208,6 +209,12 @@ public final class SharedLog {
         requireSequence(openSequence);
     }
 
+    /** Appends a record with the guarantee of {@link LogStore#appendOnlyCopy}. */
+    public void appendOnlyCopy(WalRecord record) {
+        hasOnlyCopy = true;
+        append(record);
+    }
+
     public boolean areRequiredRecordsDurable() {
         return durableSequence >= requiredSequence;
     }
@@ -222,13 +229,19 @@ public final class SharedLog {
         List<Runnable> submittedCallbacks = callbacks;
         long submittedBytes = appendedBytes;
         appendStartNanos.addLast(nanoClock.getAsLong());
-        logStore.append(records, () -> {
+        Runnable onDurable = () -> {
             maxSyncNanos = Math.max(maxSyncNanos, nanoClock.getAsLong() - appendStartNanos.removeFirst());
             syncedBytes = submittedBytes;
             durableSequence = sequence;
             requireSequence(sequence);
             submittedCallbacks.forEach(Runnable::run);
-        });
+        };
+        if (hasOnlyCopy) {
+            logStore.appendOnlyCopy(records, onDurable);
+        } else {
+            logStore.append(records, onDurable);
+        }
+        hasOnlyCopy = false;
         records = new ArrayList<>();
         callbacks = new ArrayList<>();
     }

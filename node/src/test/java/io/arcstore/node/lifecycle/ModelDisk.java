@@ -26,6 +26,7 @@ final class ModelDisk implements LogStore, RestartMemory {
     private final List<Runnable> flushCallbacks = new ArrayList<>();
     private int durableCount;
     private int deletableCount;
+    private int onlyCopyAppendCount;
     private Watermark watermark;
 
     ModelDisk(List<byte[]> records, Map<Long, LogPosition> store, Watermark watermark) {
@@ -114,6 +115,16 @@ final class ModelDisk implements LogStore, RestartMemory {
     public void append(List<ByteBuf> newRecords, Runnable onDurable) {
         newRecords.forEach(record -> records.add(ByteBufUtil.getBytes(record)));
         syncCallbacks.add(onDurable);
+    }
+
+    @Override
+    public void appendOnlyCopy(List<ByteBuf> newRecords, Runnable onDurable) {
+        onlyCopyAppendCount++;
+        append(newRecords, onDurable);
+    }
+
+    int getOnlyCopyAppendCount() {
+        return onlyCopyAppendCount;
     }
 
     @Override

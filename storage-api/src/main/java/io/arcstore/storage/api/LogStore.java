@@ -34,6 +34,14 @@ public interface LogStore {
      */
     void append(List<ByteBuf> records, Runnable onDurable);
 
+    /**
+     * Like {@link #append}, for records that no other node could supply. If they are damaged after {@code onDurable}, the replay
+     * repairs them or reports their loss, also after an immediate power loss.
+     */
+    default void appendOnlyCopy(List<ByteBuf> records, Runnable onDurable) {
+        append(records, onDurable);
+    }
+
     /** Returns the disk space of the replayed records and of all that were written since, with padding. It never decreases. */
     long getWrittenBytes();
 

@@ -27,6 +27,7 @@ final class DurableEndFile implements AutoCloseable {
     private final ByteBuffer block = ByteBuffer.allocate(SegmentFormat.BLOCK_BYTES);
 
     private @Nullable FileChannel channel;
+    private boolean isSynced;
 
     DurableEndFile(Path directory, DataDisk disk) {
         this.file = directory.resolve(NAME);
@@ -69,11 +70,13 @@ final class DurableEndFile implements AutoCloseable {
             }
             channel.write(block.clear(), 0);
         });
+        isSynced = false;
     }
 
     void syncFile() throws IOException {
-        if (channel != null) {
+        if (channel != null && !isSynced) {
             channel.force(false);
+            isSynced = true;
         }
     }
 

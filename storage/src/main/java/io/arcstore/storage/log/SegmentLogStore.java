@@ -10,6 +10,7 @@ import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.LogStore.ReplayListener;
 import io.arcstore.storage.common.BatchPacer;
 import io.arcstore.storage.common.CallbackDispatcher;
+import io.arcstore.storage.common.DurableFiles;
 import io.arcstore.storage.common.WorkerPool;
 import io.arcstore.storage.space.DataDisk;
 import io.netty.buffer.ByteBuf;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -49,11 +51,8 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     private static final long MAX_SYNC_INTERVAL_NANOS = 2_000_000;
     private static final int RECORDS_PER_SECOND_AT_MAX_INTERVAL = 2000;
 
-    /** After this time without a group, the commit block of the last one is synced. */
+    /** The interval of the check that syncs the {@link DurableEndFile}, and the commit block of an idle log. */
     private static final long COMMIT_BLOCK_SYNC_MILLIS = 100;
-
-    /** Under load, the {@link DurableEndFile} is synced at one in this many checks for idleness. */
-    private static final int IDLE_CHECKS_PER_END_SYNC = 10;
 
     private final Path directory;
     private final long segmentBytes;
@@ -76,9 +75,8 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     private final AtomicLong writtenBytes = new AtomicLong();
     private @Nullable SegmentWriter segment;
     private boolean isIdleCheckScheduled;
-    private int busyCheckCount;
 
-    private record Group(List<ByteBuf> records, List<Runnable> callbacks) {}
+    private record Group(List<ByteBuf> records, List<Runnable> callbacks, AtomicBoolean hasOnlyCopy) {}
 
     private record Marker(long sequence, boolean isPurge) {}
 
@@ -125,6 +123,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             segment = files.createSegment(files.replaySegments(listener));
             // This allocates the file while the disk has room.
             durableEnd.writeOffset(files.getLastSequence(), segment.getSalt(), segment.getEndOffset());
+            DurableFiles.syncPath(directory);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -148,12 +147,18 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             }
         }
         if (pendingGroup == null) {
-            Group group = new Group(new ArrayList<>(), new ArrayList<>());
+            Group group = new Group(new ArrayList<>(), new ArrayList<>(), new AtomicBoolean());
             pendingGroup = group;
             writer.submitTask(() -> commitGroup(group));
         }
         pendingGroup.records().addAll(records);
         pendingGroup.callbacks().add(onDurable);
+    }
+
+    @Override
+    public synchronized void appendOnlyCopy(List<ByteBuf> records, Runnable onDurable) {
+        append(records, onDurable);
+        Objects.requireNonNull(pendingGroup).hasOnlyCopy().set(true);
     }
 
     @Override
@@ -243,6 +248,10 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
                     .map(record -> ByteBufUtil.getBytes(record, 0, record.readableBytes(), false))
                     .toList());
             durableEnd.writeOffset(files.getLastSequence(), current.getSalt(), current.getEndOffset());
+            if (group.hasOnlyCopy().get()) {
+                current.syncCommitBlock();
+                durableEnd.syncFile();
+            }
             writtenBytes.addAndGet(current.getEndOffset() - startOffset);
         }
         dispatcher.dispatchCallback(() -> group.callbacks().forEach(Runnable::run));
@@ -272,14 +281,11 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     }
 
     private void syncIfIdle(long expectedBytes) throws IOException {
+        durableEnd.syncFile();
         if (writtenBytes.get() == expectedBytes) {
             isIdleCheckScheduled = false;
             getSegment().syncCommitBlock();
-            durableEnd.syncFile();
         } else {
-            if (++busyCheckCount % IDLE_CHECKS_PER_END_SYNC == 0) {
-                durableEnd.syncFile();
-            }
             scheduleIdleCheck();
         }
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.storage.TestEventLoop;
 import io.arcstore.storage.TestFiles;
 import io.arcstore.storage.api.LogStore;
@@ -20,9 +21,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import jdk.jfr.Event;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,11 +49,14 @@ class SegmentLogStoreTest extends LogStoreContract {
     private SegmentLogStore openLog;
     private volatile FileChannel lastChannel;
 
+    /** Orders a callback among the syncs of a flight recording. */
+    private static final class CallbackEvent extends Event {}
+
     @Override
     protected LogStore restartStore() {
         try {
             crashLog();
-            dispatcher = new CallbackDispatcher(loop, loop::recordFatalError);
+            dispatcher = new CallbackDispatcher(this::recordAndQueueCallback, loop::recordFatalError);
             disk = DataDisk.open(directory);
             openLog = new SegmentLogStore(directory, disk, SEGMENT_BYTES, this::openChannel, dispatcher);
             return openLog;
@@ -118,6 +128,63 @@ class SegmentLogStoreTest extends LogStoreContract {
 
         assertThat(restartAndListEvents()).isEqualTo(expected);
         assertThat(restartAndListEvents()).isEqualTo(expected);
+    }
+
+    @Test
+    void erasedOnlyCopyIsReportedAfterAPowerLossAtItsAcknowledgement() throws IOException {
+        Path segment = acknowledgeOnlyCopyAndLosePower();
+        TestFiles.writeZeros(segment, 2 * BLOCK_BYTES, (int) Files.size(segment) - 2 * BLOCK_BYTES);
+
+        assertThat(restartAndListEvents()).containsExactly(ReplayTranscript.LOSS);
+    }
+
+    @Test
+    void flippedBitInAnOnlyCopyIsRepairedAfterAPowerLossAtItsAcknowledgement() throws IOException {
+        TestFiles.flipBit(acknowledgeOnlyCopyAndLosePower(), 2 * BLOCK_BYTES + 30, 0);
+
+        assertThat(restartAndListEvents()).containsExactly("only copy");
+    }
+
+    /** No fix exists; see journal/erased-log-end.md. */
+    @Test
+    @ExpectedFailure("the replay without any trace of the last group")
+    void erasedOnlyCopyIsReportedAlthoughTheDurableEndIsErasedToo() throws IOException {
+        Path segment = acknowledgeOnlyCopyAndLosePower();
+        TestFiles.writeZeros(segment, 2 * BLOCK_BYTES, (int) Files.size(segment) - 2 * BLOCK_BYTES);
+        TestFiles.writeZeros(directory.resolve(DurableEndFile.NAME), 0, BLOCK_BYTES);
+
+        assertThat(restartAndListEvents())
+                .as("the replay without any trace of the last group")
+                .containsExactly(ReplayTranscript.LOSS);
+    }
+
+    /** Appends one record, undoes the writes that were not synced before its callback, and returns the segment. */
+    private Path acknowledgeOnlyCopyAndLosePower() throws IOException {
+        restartAndReplay();
+        Path segment = listSegments().getLast();
+        Path durableEndFile = directory.resolve(DurableEndFile.NAME);
+        byte[] initialDurableEnd = Files.readAllBytes(durableEndFile);
+        Path recordingFile = directory.resolve("syncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            awaitCallback(callback ->
+                    log.appendOnlyCopy(List.of(Unpooled.wrappedBuffer("only copy".getBytes(UTF_8))), callback));
+            recording.dump(recordingFile);
+        }
+        crashLog();
+        List<Path> syncedFiles = RecordingFile.readAllEvents(recordingFile).stream()
+                .sorted(Comparator.comparing(RecordedEvent::getEndTime))
+                .takeWhile(event -> !event.getEventType().getName().equals(CallbackEvent.class.getName()))
+                .map(event -> Path.of(event.getString("path")))
+                .toList();
+        byte[] durableEnd =
+                syncedFiles.contains(durableEndFile) ? Files.readAllBytes(durableEndFile) : initialDurableEnd;
+        if (Collections.frequency(syncedFiles, segment) < 2) {
+            eraseCommitBlock(segment, 3);
+        }
+        Files.write(durableEndFile, durableEnd);
+        return segment;
     }
 
     @ParameterizedTest
@@ -347,6 +414,11 @@ class SegmentLogStoreTest extends LogStoreContract {
         Files.delete(segment.resolveSibling(DurableEndFile.NAME));
         TestFiles.writeZeros(segment, SegmentFormat.getOffset(blockIndex), BLOCK_BYTES);
         TestFiles.writeZeros(segment, SegmentFormat.getOffset(SegmentFormat.getParityIndex(blockIndex)), BLOCK_BYTES);
+    }
+
+    private void recordAndQueueCallback(Runnable callback) {
+        new CallbackEvent().commit();
+        loop.execute(callback);
     }
 
     private FileChannel openChannel(Path file) throws IOException {
