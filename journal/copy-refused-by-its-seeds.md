@@ -5,13 +5,12 @@ It exited, but had replaced the watermark, which then no longer vouched for the 
 
 **Cause.** A member asks its seeds in the background, after the recovery.
 
-**Fix.** If a watermark exists that is not bound to this directory, the node asks its seeds before it replays the log. That also covers the twins: seeds of another cluster,
+**Fix.** If a watermark exists, the node asks its seeds before it replays the log. That also covers the twins: seeds of another cluster,
 and a removal or a finalization that only the seeds know. Another `--zone`, `--machine` or `--address` was already refused by the stored topology.
 
-**Cost.** Such a start, and the first one after an upgrade, waits up to 3 s for each seed that neither answers nor refuses the connection.
+**Cost.** Each restart on the same boot waits up to 3 s for each seed that neither answers nor refuses the connection, until one confirms the cluster.
 
-**Rejected.** Asking first at every start would delay ordinary restarts while a seed is paused or cut off.
-
-**Limit.** A block-level snapshot from the node's last run keeps the change time of `identity`, so it asks its seeds in the background as before.
+**Failed attempt.** At first only a file copy asked its seeds early. A block-level snapshot keeps every attribute of its files, so its refused start still replaced the watermark.
+We reproduced that with a copy of a loop device, and it no longer does.
 
 **Test.** `NodeRunnerTest.copyThatItsSeedRefusesChangesNeitherTheWatermarkNorTheLog`.

@@ -5,9 +5,9 @@
 | Case | Cause | Fix | Test |
 |---|---|---|---|
 | Restored machines went undetected once their witnesses had restarted. | `RollbackDetector` kept its observations in memory. | Each append carries the changed ones, and the first of a checkpoint all. The first observation of a restarted peer causes an append. | `RolledBackDisksTest.witnessRemembersTheLaterStateAfterAPowerLoss` |
-| A copy of a disk was trusted after a run with another `/dev/shm`. | That run left the first watermark in place. | The watermark holds the change time of `identity`, which each start sets and no copy of files preserves. | `RolledBackMachinesIT.copyOfADiskDoesNotVoteAfterARunWithAnotherSharedMemory` |
+| A copy of a disk was trusted after a run with another `/dev/shm`. | That run left the first watermark in place. | The watermark holds the [birth time of a file](chmod-counts-as-reboot.md) that each start creates, which no copy of files preserves. | `RolledBackMachinesIT.copyOfADiskDoesNotVoteAfterARunWithAnotherSharedMemory` |
 
-**Cost.** About 30 bytes of log per heartbeat of a peer that writes. A `chown` or a copy of the data directory makes the next start count as a reboot.
+**Cost.** About 30 bytes of log per heartbeat of a peer that writes. A copy of the data directory makes the next start count as a reboot.
 
 **Rejected.** An append for every observation never ends, because it advances the sequence that the peers observe. The document store would lose the observations since the last checkpoint.
 

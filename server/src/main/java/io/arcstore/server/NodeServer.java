@@ -68,7 +68,7 @@ final class NodeServer implements AutoCloseable {
 
     private void recoverStores(DataDirectory directory) throws IOException {
         PrivateFiles.restrictTree(directory.getPath());
-        restartMemory.bindToFile(directory.getIdentityFile());
+        restartMemory.bindToFile(directory.getStartMarkerFile());
         quarantines = directory.listQuarantines();
         DataDirectory.Stores stores = directory.openStores(
                 MemoryBudget.ofHeap(configuration.heapBytes()).storeBytes(), loop, this::reportStoreFailure);
@@ -130,10 +130,10 @@ final class NodeServer implements AutoCloseable {
         return node;
     }
 
-    /** Only a start that could replace the watermark of another data directory waits for the seeds, because they can be slow. */
+    /** A start that would replace a watermark waits for the seeds, because nothing distinguishes a block-level snapshot from its original. */
     private void validateStart(Topology stored) {
         joiner.checkIdentity(stored);
-        if (restartMemory.mayBelongToAnotherDirectory(stored.getClusterId())) {
+        if (restartMemory.hasWatermark(stored.getClusterId())) {
             joiner.checkSeeds(stored);
         }
     }

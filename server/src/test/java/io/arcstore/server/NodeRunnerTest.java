@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +62,7 @@ class NodeRunnerTest {
         assertRefusalChangesNothing(createMember(), "belongs to the member at " + member.address());
     }
 
+    /** The directory itself stands for a block-level snapshot, which differs from it in nothing. */
     @Test
     void copyThatItsSeedRefusesChangesNeitherTheWatermarkNorTheLog(@TempDir Path seedDirectory) throws Exception {
         Member seedMember = TestNodes.createMembers(2).stream()
@@ -70,8 +70,6 @@ class NodeRunnerTest {
                 .findFirst()
                 .orElseThrow();
         TestNode seed = new TestNode(seedMember, seedDirectory, List.of(), "another-root-token-of-the-test");
-        // A copy differs from its original in the change time of this file.
-        Files.setLastModifiedTime(directory.resolve("identity"), FileTime.fromMillis(0));
         try {
             assertRefusalChangesNothing(member, "cannot join through", seedMember.address());
         } finally {

@@ -105,9 +105,9 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Returns a file that only a repair or an upgrade replaces. */
-    public Path getIdentityFile() {
-        return path.resolve(IdentityFile.NAME);
+    /** Returns the file that distinguishes this directory from its copies. */
+    public Path getStartMarkerFile() {
+        return path.resolve("start-marker");
     }
 
     public Path getPath() {

@@ -9,16 +9,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Rolls back the disks of a majority while the topology stays the same (P8). */
 class RolledBackMachinesIT {
     private static final int ROOT_COUNT = 40;
-    private static final int CHANGE_TIME_OFFSET = 48;
+    private static final int FINGERPRINT_OFFSET = 48;
     private static final List<String> MAJORITY = List.of("n1", "n2");
     private static final List<String> ALL_NODES = List.of("n1", "n2", "n3");
 
@@ -41,11 +39,9 @@ class RolledBackMachinesIT {
             cluster.signalNode("n3", "STOP");
             killAndRestoreDisks(cluster, MAJORITY);
             for (String nodeId : MAJORITY) {
-                // Unlike cp, a snapshot of a machine preserves the change times of files.
-                FileTime changeTime = (FileTime)
-                        Files.getAttribute(Path.of(cluster.getNode(nodeId).dataDirectory(), "identity"), "unix:ctime");
+                // Unlike cp, a snapshot of a machine preserves the start marker. The fingerprint 0 matches any.
                 ByteBuffer watermark = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(nodeId + ".watermark")));
-                watermark.putLong(CHANGE_TIME_OFFSET, changeTime.to(TimeUnit.NANOSECONDS));
+                watermark.putLong(FINGERPRINT_OFFSET, 0);
                 Files.write(TestCluster.getWatermarkFile(clusterId, nodeId), watermark.array());
             }
             startNodes(cluster, MAJORITY);

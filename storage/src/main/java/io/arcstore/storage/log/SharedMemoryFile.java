@@ -17,12 +17,8 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
-import java.util.Arrays;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +41,7 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     private static final int EPOCH_OFFSET = 40;
 
     /** Release 0.3.0 reads and writes only the bytes before this offset. */
-    private static final int CHANGE_TIME_OFFSET = 48;
+    private static final int FINGERPRINT_OFFSET = 48;
 
     private static final int FILE_BYTES = 56;
     private static final int USER_ID = (int) new UnixSystem().getUid();
@@ -54,7 +50,7 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     private final String nodeId;
     private ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
     private @Nullable FileChannel channel;
-    private @Nullable Path boundFile;
+    private @Nullable StartMarker startMarker;
 
     /** {@code tmpfsDirectory} must lose its files when the machine restarts. */
     public SharedMemoryFile(Path tmpfsDirectory, String nodeId) {
@@ -63,11 +59,11 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     }
 
     /**
-     * Makes a watermark vouch only for the data directory with this very {@code file}. Each start sets its change time, which no copy
-     * preserves. The node may have run with another {@code /dev/shm} since such a copy was made.
+     * Makes a watermark vouch only for the data directory whose {@link StartMarker} is {@code file}, and not for a copy of it.
+     * The node may have run with another {@code /dev/shm} since such a copy was made.
      */
     public void bindToFile(Path file) {
-        boundFile = file;
+        startMarker = new StartMarker(file);
     }
 
     public Path getFile(String clusterId) {
@@ -75,17 +71,9 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
                 .toString());
     }
 
-    /** Returns whether a watermark exists that is not bound to this data directory. It must precede {@link #takeWatermark}. */
-    public boolean mayBelongToAnotherDirectory(String clusterId) {
-        try {
-            if (!isDirectoryOwned()) {
-                return false;
-            }
-            byte[] bytes = Arrays.copyOf(Files.readAllBytes(getFile(clusterId)), FILE_BYTES);
-            return ByteBuffer.wrap(bytes).getLong(CHANGE_TIME_OFFSET) != readChangeNanos();
-        } catch (IOException _) {
-            return false;
-        }
+    /** Returns whether {@link #takeWatermark} would replace a file. */
+    public boolean hasWatermark(String clusterId) {
+        return Files.exists(getFile(clusterId));
     }
 
     @Override
@@ -141,8 +129,8 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
             // A process that has opened this file at the same moment must not get the watermark too.
             previous.write(ByteBuffer.allocate(Long.BYTES), 0);
             Files.delete(file);
-            long changeNanos = bytes.getLong(CHANGE_TIME_OFFSET);
-            boolean isCopy = changeNanos != 0 && changeNanos != readChangeNanos();
+            long fingerprint = bytes.getLong(FINGERPRINT_OFFSET);
+            boolean isCopy = fingerprint != 0 && fingerprint != readFingerprint();
             return isValid
                     ? new Watermark(
                             bytes.getLong(NONCE_OFFSET),
@@ -163,6 +151,10 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     }
 
     private void createFile(Path file) throws IOException {
+        // This also outdates the watermark in another /dev/shm, so it precedes every check.
+        if (startMarker != null) {
+            startMarker.replaceFile();
+        }
         String fileSystem = Files.getFileStore(directory.resolveSibling(".")).type();
         if (!fileSystem.equals("tmpfs")) {
             throw new IOException("the file system is " + fileSystem + "; expected tmpfs");
@@ -172,21 +164,16 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
         if (!isDirectoryOwned()) {
             throw new IOException(directory + " belongs to another user");
         }
-        if (boundFile != null) {
-            Files.setLastModifiedTime(boundFile, FileTime.from(Instant.now()));
-        }
         channel = FileChannel.open(file, CREATE_NEW, READ, WRITE);
         channel.lock();
         channel.write(ByteBuffer.allocate(FILE_BYTES)
                 .putLong(0, FORMAT_VERSION)
-                .putLong(CHANGE_TIME_OFFSET, readChangeNanos()));
+                .putLong(FINGERPRINT_OFFSET, readFingerprint()));
         content = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
     }
 
-    private long readChangeNanos() throws IOException {
-        return boundFile == null
-                ? 0
-                : ((FileTime) Files.getAttribute(boundFile, "unix:ctime")).to(TimeUnit.NANOSECONDS);
+    private long readFingerprint() throws IOException {
+        return startMarker == null ? 0 : startMarker.readFingerprint();
     }
 
     private boolean isDirectoryOwned() throws IOException {

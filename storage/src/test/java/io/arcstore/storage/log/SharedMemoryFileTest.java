@@ -3,7 +3,6 @@ package io.arcstore.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.storage.api.RestartMemory.Watermark;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +13,8 @@ import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SharedMemoryFileTest {
     private static final Watermark WATERMARK = new Watermark(7, 42, 41, 5, 3);
@@ -55,7 +56,6 @@ class SharedMemoryFileTest {
     }
 
     @Test
-    @ExpectedFailure("the watermark after chmod")
     void chmodOfTheBoundFileKeepsTheWatermark() throws IOException {
         Path identity = Files.createFile(directory.resolve("identity"));
         try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
@@ -77,6 +77,31 @@ class SharedMemoryFileTest {
     }
 
     @Test
+    void hardLinkAndChownOfTheBoundFileKeepTheWatermark() throws IOException {
+        Path marker = directory.resolve("marker");
+        runProcess(directory, marker);
+
+        Files.createLink(directory.resolve("link"), marker);
+        Files.setOwner(marker, Files.getOwner(marker));
+
+        assertThat(runProcess(directory, marker)).isEqualTo(WATERMARK);
+    }
+
+    /** {@code cp} restores into the existing inode, and {@code mv} replaces it. */
+    @ParameterizedTest
+    @CsvSource({"cp -a, cp -a", "cp -a, mv", "cp -al, cp -a", "cp -al, mv"})
+    void copyIsDetectedAfterARunWithAnotherSharedMemory(String copyCommand, String restoreCommand) throws Exception {
+        Path marker = directory.resolve("marker");
+        runProcess(directory, marker);
+        runCommand(copyCommand + " marker copy");
+        runProcess(Files.createDirectory(directory.resolve("other")), marker);
+
+        runCommand(restoreCommand + " copy marker");
+
+        assertThat(runProcess(directory, marker).sequence()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
     void laterWritesDoNotUndoAnInvalidation() throws IOException {
         try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
             file.takeWatermark("cluster");
@@ -95,6 +120,24 @@ class SharedMemoryFileTest {
             Files.write(file.getFile("cluster"), Arrays.copyOf(Files.readAllBytes(file.getFile("cluster")), 32));
         }
         assertThat(takeWatermark("cluster", "n1")).isEqualTo(new Watermark(7, 42, 41, 0, 0));
+    }
+
+    /** Writes {@link #WATERMARK}, and returns the previous watermark. */
+    private static Watermark runProcess(Path tmpfsDirectory, Path marker) throws IOException {
+        try (SharedMemoryFile file = new SharedMemoryFile(tmpfsDirectory, "n1")) {
+            file.bindToFile(marker);
+            Watermark previous = file.takeWatermark("cluster");
+            file.writeWatermark(WATERMARK);
+            return previous;
+        }
+    }
+
+    private void runCommand(String command) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder(command.split(" "))
+                        .directory(directory.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private Watermark takeWatermark(String clusterId, String nodeId) throws IOException {
