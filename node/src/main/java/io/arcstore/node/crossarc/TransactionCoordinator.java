@@ -3,7 +3,6 @@ package io.arcstore.node.crossarc;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
-import io.arcstore.model.PositionCodec;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
@@ -144,7 +143,7 @@ final class TransactionCoordinator {
         /** Returns the writes before the first one that addresses {@code extent}. */
         private List<List<Mutation>> listWritesBefore(Extent extent) {
             return transaction.getMutations().stream()
-                    .takeWhile(mutations -> mutations.stream().noneMatch(mutation -> isAddressed(extent, mutation)))
+                    .takeWhile(mutations -> !Transactions.isAddressed(extent, mutations))
                     .toList();
         }
 
@@ -223,7 +222,10 @@ final class TransactionCoordinator {
                         .add(Counter.CROSS_ARC_WRITES, transaction.writes().size());
                 context.counters().increment(Counter.CROSS_ARC_TRANSACTIONS);
                 proposeCommand(new Command.DecideTransaction(
-                        transaction.id(), context.scheduler().getWallClockMillis(), prepareResult));
+                        transaction.id(),
+                        context.scheduler().getWallClockMillis(),
+                        prepareResult,
+                        /* isRetryable= */ false));
             }
         }
 
@@ -243,14 +245,6 @@ final class TransactionCoordinator {
             activeArcIds.remove(replica.getArcId());
             onArcChanged(replica.getArcId());
         }
-    }
-
-    /** A {@link LockResolver} knows no position of its own stripe, so a boundary addresses every stripe that spans it. */
-    private static boolean isAddressed(Extent extent, Mutation mutation) {
-        return extent.overlaps(mutation.getInterval())
-                || (mutation.kind() == Mutation.Kind.CHECK
-                        && extent.interval().contains(mutation.position())
-                        && !PositionCodec.isDocumentPosition(mutation.position()));
     }
 
     private static PrepareResult createAbortVote(Response.ErrorResponse refusal) {

@@ -67,14 +67,21 @@ public sealed interface Command {
             Voter leader,
             @OptionalField(1) @Since(6) boolean inheritsOutcomes) implements Command {}
 
-    /** On the coordinator arc: opens one transaction for those of the cross-arc {@code writes} of one root that have no result. */
+    /**
+     * On the coordinator arc: opens one transaction for those of the cross-arc {@code writes} of one root that have no result.
+     *
+     * @param limitsFenceToExtent whether a closed fence refuses only the writes that address this arc
+     */
     @Tag(61968)
-    record BeginTransaction(long timeMillis, List<Request.Write> writes) implements Command {}
+    record BeginTransaction(
+            long timeMillis,
+            List<Request.Write> writes,
+            @OptionalField(1) @Since(6) boolean limitsFenceToExtent) implements Command {}
 
     /**
      * On a participant: evaluates its part of a transaction, and locks the root until {@link FinishTransaction}.
      *
-     * @param abortsEarlier whether it aborts a prepared transaction with a lower number, whose end a loss of entries has erased
+     * @param abortsEarlier whether it aborts a prepared transaction with a lower number, whose end it has missed
      */
     @Tag(53310)
     record PrepareTransaction(
@@ -85,9 +92,18 @@ public sealed interface Command {
             @OptionalField(2) @Since(6) boolean abortsEarlier)
             implements Command {}
 
-    /** On the coordinator arc: evaluates its own part and decides, given the combined vote of the participants. */
+    /**
+     * On the coordinator arc: evaluates its own part and decides, given the combined vote of the participants.
+     *
+     * @param isRetryable whether a failure is not recorded as a result, so that a retry starts another transaction
+     */
     @Tag(26874)
-    record DecideTransaction(TransactionId id, long timeMillis, PrepareResult prepareResult) implements Command {}
+    record DecideTransaction(
+            TransactionId id,
+            long timeMillis,
+            PrepareResult prepareResult,
+            @OptionalField(1) @Since(6) boolean isRetryable)
+            implements Command {}
 
     /** On a participant: applies its part of the committed writes, and discards the rest. */
     @Tag(24508)

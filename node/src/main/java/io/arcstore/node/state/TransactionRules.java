@@ -115,7 +115,7 @@ final class TransactionRules {
         Set<RequestId> memberIds = new HashSet<>();
         Set<Long> memberKeys = new HashSet<>();
         for (Request.Write write : begin.writes()) {
-            Outcome early = machine.admitWrite(write, begin.timeMillis());
+            Outcome early = admitWrite(write, begin);
             RequestId id = write.id();
             // A second attempt of a member waits for the result of the first.
             if (early == null
@@ -130,6 +130,15 @@ final class TransactionRules {
                     new TransactionId(members.getFirst().root(), transactions.toNumber(index)), members, null));
         }
         return new Outcome.PerWrite(outcomes);
+    }
+
+    /** The fences of the participants decide on a write that does not address this arc. */
+    private @Nullable Outcome admitWrite(Request.Write write, Command.BeginTransaction begin) {
+        return begin.limitsFenceToExtent()
+                        && !machine.isBlocked(write)
+                        && !Transactions.isAddressed(machine.getArc().extent(), write.mutations())
+                ? machine.screenWrite(write)
+                : machine.admitWrite(write, begin.timeMillis());
     }
 
     Outcome prepare(PrepareTransaction prepare, WorkingSet workingSet) {
@@ -190,8 +199,7 @@ final class TransactionRules {
                 MutationEvaluator.countValidWrites(writes, prepareResult.failure()), prepareResult.lastVersion() + 1);
         // An abort counts too, because it also unlocks a recovered participant.
         lastDecisionIndex = transactions.toNumber(machine.getAppliedIndex() + 1);
-        // Behind a closed fence the transaction only unseals a participant, and the version of this arc must not
-        // change.
+        // Behind a closed fence the transaction does not address this arc, whose version must not change.
         if (!machine.getArc().fence().isClosed()) {
             applyCommitted(evaluation.effects(), decision, workingSet);
         }
@@ -201,6 +209,7 @@ final class TransactionRules {
             if (index < decision.committedCount()) {
                 machine.recordResult(id, decide.timeMillis(), new Outcome.Applied(decision.firstVersion() + index));
             } else if (prepareResult.failure() != null
+                    && !decide.isRetryable()
                     && (index == 0 || prepareResult.failure().mutationIndex() < 0)) {
                 machine.recordFailure(id, decide.timeMillis(), prepareResult.failure());
             }

@@ -1,6 +1,8 @@
 package io.arcstore.node.state;
 
+import io.arcstore.model.Extent;
 import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.protocol.Decision;
@@ -60,6 +62,16 @@ public record Transactions(
 
     public static long countBytes(List<List<Mutation>> writes) {
         return writes.stream().mapToLong(Mutation::countBytes).sum();
+    }
+
+    /** Returns whether the partition with {@code extent} takes part in a write of {@code mutations}. */
+    public static boolean isAddressed(Extent extent, List<Mutation> mutations) {
+        // LockResolver knows no position of its own stripe, so a boundary addresses every stripe.
+        return mutations.stream()
+                .anyMatch(mutation -> extent.overlaps(mutation.getInterval())
+                        || (mutation.kind() == Mutation.Kind.CHECK
+                                && extent.interval().contains(mutation.position())
+                                && !PositionCodec.isDocumentPosition(mutation.position())));
     }
 
     /** Returns the size of the mutations that the open transactions hold. */

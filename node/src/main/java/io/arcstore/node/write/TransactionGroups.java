@@ -1,5 +1,6 @@
 package io.arcstore.node.write;
 
+import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
@@ -24,7 +25,10 @@ final class TransactionGroups {
     /** Each participant can get a placeholder for every mutation of the group. */
     private static final int MAX_GROUP_MUTATIONS = 2048;
 
+    private static final int LIMITED_FENCE_FORMAT_VERSION = 6;
+
     private final Scheduler scheduler;
+    private final TopologyCache topology;
     private final Map<ArcReplica, Group> groups = new HashMap<>();
 
     /** A write that is ready to be proposed. Exactly one of its two callbacks runs. */
@@ -48,14 +52,20 @@ final class TransactionGroups {
         boolean isProposed;
     }
 
-    TransactionGroups(Scheduler scheduler) {
+    TransactionGroups(Scheduler scheduler, TopologyCache topology) {
         this.scheduler = scheduler;
+        this.topology = topology;
     }
 
     /** Returns whether a group is in the log but not applied. No candidate may be added until it is. */
     boolean isProposing(ArcReplica replica) {
         Group group = groups.get(replica);
         return group != null && group.isProposed;
+    }
+
+    /** See {@link Command.BeginTransaction#limitsFenceToExtent}. */
+    boolean limitsFenceToExtent() {
+        return topology.getVersion().enabled() >= LIMITED_FENCE_FORMAT_VERSION;
     }
 
     void addCandidate(ArcReplica replica, Candidate candidate) {
@@ -77,7 +87,7 @@ final class TransactionGroups {
             group.isProposed = true;
             List<Request.Write> writes =
                     members.stream().map(Candidate::getWrite).toList();
-            Command begin = new Command.BeginTransaction(scheduler.getWallClockMillis(), writes);
+            Command begin = new Command.BeginTransaction(scheduler.getWallClockMillis(), writes, limitsFenceToExtent());
             replica.propose(writes.getFirst().root().getRootHash(), begin, outcome -> {
                 groups.remove(replica);
                 for (int index = 0; index < members.size(); index++) {

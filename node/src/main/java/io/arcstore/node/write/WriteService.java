@@ -19,6 +19,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.KeyClock;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.node.state.Transactions;
 import io.arcstore.node.state.WorkingSet;
 import io.arcstore.node.state.WriteResolver;
 import io.arcstore.protocol.Mutation;
@@ -69,7 +70,7 @@ public final class WriteService {
         this.unsealer = unsealer;
         this.context = context;
         this.replicas = replicas;
-        this.groups = new TransactionGroups(context.scheduler());
+        this.groups = new TransactionGroups(context.scheduler(), context.topology());
         this.errorResponses = new ErrorResponses(context, replicas);
         this.keyAdmission = new KeyAdmission(context, replicas);
     }
@@ -387,6 +388,11 @@ public final class WriteService {
         private boolean isFenced(ArcStateMachine machine) {
             Placement placement = replica.findPlacement();
             Arc arc = machine.getArc();
+            if (write.isCrossArc()
+                    && groups.limitsFenceToExtent()
+                    && !Transactions.isAddressed(arc.extent(), write.mutations())) {
+                return false;
+            }
             return (placement != null && placement.isFencePending(arc) ? placement.desiredFence() : arc.fence())
                     .isClosed();
         }

@@ -93,7 +93,6 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("batch on unfenced partitions.*DRAINING")
     void batchOnUnfencedPartitionsSucceedsWhileTheCoordinatorArcIsFenced() {
         String reviews = ROOT + "/reviews";
         splitBefore(reviews);
@@ -105,6 +104,9 @@ class RefusingParticipantTest extends Scenario {
         assertThat(awaitErrorCode(client.write(createPuts(NEW_VALUE, PROFILE, reviews))))
                 .as("batch on unfenced partitions")
                 .isNull();
+        assertThat(client.awaitJson(reviews)).isEqualTo(NEW_VALUE);
+        assertThat(awaitErrorCode(client.write(createPuts(NEW_VALUE, PROFILE, BILLING))))
+                .isEqualTo(ErrorCode.DRAINING);
     }
 
     @Test
