@@ -3,6 +3,7 @@ package io.arcstore.node;
 import io.arcstore.controller.ControllerHost;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.ActivityTimer;
@@ -165,7 +166,8 @@ public final class Node implements NodeEndpoint {
         backlogAdmission = new BacklogAdmission(context);
         ArcScanner scanner = new ArcScanner(context);
         catchUpPacer = new BulkPacer(scheduler, scanner.getPageActivity(), CATCH_UP_BYTES_PER_SECOND);
-        repair = new RepairService(context, replicas, snapshotReceiver, ports.savedFiles(), scanner.getPageActivity());
+        repair = new RepairService(
+                context, replicas, snapshotReceiver, ports.savedFiles(), ports.log(), scanner.getPageActivity());
         confirmer = new ReadConfirmer(context);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
         reads = new ReadService(context, replicas, confirmer, scanner, crossArc);
@@ -527,6 +529,11 @@ public final class Node implements NodeEndpoint {
         public void onReplicaChanged(ArcReplica replica) {
             controller.onArcChanged(replica.getArcId());
             crossArc.onArcChanged(replica.getArcId());
+        }
+
+        @Override
+        public boolean prepareDiscard(ArcReplica replica, @Nullable Extent replaced) {
+            return repair.prepareDiscard(replica, replaced);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
@@ -82,4 +83,13 @@ public sealed interface RepairRequest extends Request {
     @Since(6)
     record LogSalvage(long arcId, LogPosition applied, long salvageId, List<Interval> lostIntervals)
             implements RepairRequest {}
+
+    /**
+     * Makes the receiver save the mutations in {@code extent} of all batches across partitions that its log still holds, except those
+     * up to {@code lastFinished}. The partition {@code arcId} may have lost them.
+     */
+    @Tag(1309)
+    @Since(6)
+    record SaveBatchParts(
+            long arcId, Extent extent, @Nullable TransactionId lastFinished) implements RepairRequest {}
 }

@@ -122,15 +122,19 @@ public final class RetainedRanges {
     /** Deletes what {@code topology} places on other nodes. */
     public void deleteUnplaced(Topology topology) {
         for (Arc range : List.copyOf(ranges)) {
-            if (range.moveEpoch() <= topology.getEpoch()) {
-                deleteParts(
-                        range,
-                        topology.getArcIndex().findOverlapping(range.extent().interval()).stream()
-                                .filter(arc -> isPlacedElsewhere(range.extent(), topology.getPlacement(arc.id())))
-                                .map(arc -> arc.extent().interval())
-                                .toList());
-            }
+            deleteParts(range, listUnplacedIntervals(range.extent(), range.moveEpoch(), topology));
         }
+    }
+
+    /** Returns the intervals that {@code topology} deletes from a range with {@code extent} and {@code minEpoch}. */
+    public List<Interval> listUnplacedIntervals(Extent extent, long minEpoch, Topology topology) {
+        if (minEpoch > topology.getEpoch()) {
+            return List.of();
+        }
+        return topology.getArcIndex().findOverlapping(extent.interval()).stream()
+                .filter(arc -> isPlacedElsewhere(extent, topology.getPlacement(arc.id())))
+                .map(arc -> arc.extent().interval())
+                .toList();
     }
 
     private boolean isPlacedElsewhere(Extent retained, Placement placement) {

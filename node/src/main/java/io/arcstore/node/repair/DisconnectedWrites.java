@@ -74,7 +74,7 @@ final class DisconnectedWrites {
                         .anyMatch(replica -> !replica.listDisconnectedSlices().isEmpty())) {
             saveWrites(/* isPermanent= */ false);
         }
-        mayHavePendingFiles |= rollbackCopies.hasRanges();
+        mayHavePendingFiles |= rollbackCopies.mayNeedCopies();
         if (mayHavePendingFiles
                 && !rollbackCopies.runMaintenance()
                 && replicas.listDurableReplicas().stream().noneMatch(DurableReplica::hasLostEntries)) {

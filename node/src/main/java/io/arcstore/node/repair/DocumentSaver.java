@@ -29,7 +29,7 @@ final class DocumentSaver {
     private final SavedFiles files;
     private final Map<RepairRequest, List<Consumer<Response>>> respondersByRequest = new HashMap<>();
 
-    private interface FileTask {
+    interface FileTask {
         Response run() throws IOException;
     }
 
@@ -116,7 +116,7 @@ final class DocumentSaver {
         return new Response.Done();
     }
 
-    private static Response runFileTask(FileTask task) {
+    static Response runFileTask(FileTask task) {
         try {
             return task.run();
         } catch (IOException | UncheckedIOException | DamagedDataException failure) {

@@ -14,9 +14,11 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.SavedFiles;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Dispatches the requests and the periodic work of scrubbing and repair. */
 public final class RepairService {
@@ -30,12 +32,15 @@ public final class RepairService {
     private final SalvageProposer salvageProposer;
     private final DisconnectedWrites disconnectedWrites;
     private final ArcRecreator recreator;
+    private final LoggedBatchParts batchParts;
+    private final RollbackCopies rollbackCopies;
 
     public RepairService(
             NodeContext context,
             ReplicaRegistry replicas,
             SnapshotReceiver snapshotReceiver,
             SavedFiles savedFiles,
+            LogStore logStore,
             PageActivity pages) {
         this.context = context;
         this.replicas = replicas;
@@ -54,14 +59,16 @@ public final class RepairService {
         this.salvageProposer = new SalvageProposer(context, replicas);
         this.recreator = new ArcRecreator(context, replicas);
         this.scrubber = new Scrubber(context, replicas, pages);
-        this.disconnectedWrites = new DisconnectedWrites(
-                replicas, savedFiles, context.scheduler(), new RollbackCopies(context, replicas, saver));
+        this.batchParts = new LoggedBatchParts(context, replicas, logStore, savedFiles);
+        this.rollbackCopies = new RollbackCopies(context, replicas, saver);
+        this.disconnectedWrites = new DisconnectedWrites(replicas, savedFiles, context.scheduler(), rollbackCopies);
     }
 
     public void runMaintenance() {
         repairer.runMaintenance();
         salvageProposer.runMaintenance();
         disconnectedWrites.runMaintenance();
+        batchParts.runMaintenance();
         recreator.runMaintenance();
         scrubber.runMaintenance();
         checksumSource.releaseIdleCaptures();
@@ -79,7 +86,13 @@ public final class RepairService {
 
     /** Makes those writes permanent before a log loss is accepted, and returns whether that has succeeded. */
     public boolean keepDisconnectedWrites() {
+        batchParts.onOverride();
         return disconnectedWrites.saveWrites(/* isPermanent= */ true);
+    }
+
+    /** See {@link RollbackCopies#prepareDiscard}. */
+    public boolean prepareDiscard(ArcReplica replica, @Nullable Extent replaced) {
+        return rollbackCopies.prepareDiscard(replica, replaced);
     }
 
     public void onPeerRequest(RepairRequest request, Consumer<Response> responder) {
@@ -93,6 +106,7 @@ public final class RepairService {
                 ReplicaCatchUp.onRequest(context, replicas.find(catchUp.arcId()), catchUp.outcomes(), responder);
             case RepairRequest.LogSalvage log -> salvageProposer.onRequest(log, responder);
             case RepairRequest.SaveIntervals save -> saver.saveIntervals(save, responder);
+            case RepairRequest.SaveBatchParts save -> batchParts.onRequest(save, responder);
             case RepairRequest.PrepareReplay prepare -> {
                 UnappliedLogReader reader = new UnappliedLogReader(
                         replicas, context.topology().get(), IntervalSet.copyOf(prepare.lostIntervals()));

@@ -2,36 +2,88 @@ package io.arcstore.node.repair;
 
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Placement;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.RepairResponse.RetainedRange;
 import io.arcstore.protocol.Response;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies the retained ranges to pending saved files while the node can be rolled back to release 0.2.0, which deletes those ranges
  * at its start. An override keeps the files. Otherwise they go once the node has a state of each of its arcs.
+ *
+ * <p>Invariant: a replica becomes a retained range only after that copy is complete. Until then 0.2.0 opens it as a lagging replica.
+ * A range of an earlier process is copied again, because release 0.3.0 makes no copy.
  */
 final class RollbackCopies {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackCopies.class);
     private static final int RETAINED_RANGES_FORMAT_VERSION = 5;
 
+    /** Each failed copy can leave a partial file. */
+    private static final long RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A copy of {@code intervals} of the replica of {@code arcId}. */
+    private record Copy(long arcId, long appliedIndex, List<Interval> intervals) {}
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final DocumentSaver saver;
     private final Set<Long> copiedArcIds = new HashSet<>();
+    private final List<Copy> completedCopies = new ArrayList<>();
+
+    /** The arcs whose replica is being copied, or whose last copy has failed within {@link #RETRY_NANOS}. */
+    private final Set<Long> busyArcIds = new HashSet<>();
+
     private int activeCount;
 
     RollbackCopies(NodeContext context, ReplicaRegistry replicas, DocumentSaver saver) {
         this.context = context;
         this.replicas = replicas;
         this.saver = saver;
+    }
+
+    /**
+     * Returns whether a rollback could delete no unsaved document after {@code replica} is discarded. Otherwise it starts the copy.
+     *
+     * @param replaced the extent of the snapshot that follows, or null
+     */
+    boolean prepareDiscard(ArcReplica replica, @Nullable Extent replaced) {
+        ArcStateMachine machine = replica.findMachine();
+        if (machine == null || !isRollbackPossible()) {
+            return true;
+        }
+        Extent extent = machine.getArc().extent();
+        IntervalSet unsaved = IntervalSet.copyOf(List.of(extent.interval()));
+        if (replaced != null) {
+            unsaved.remove(replaced.interval());
+        }
+        replicas.getRetainedRanges()
+                .listUnplacedIntervals(
+                        extent,
+                        replica.getDurable().getMinEpoch(),
+                        context.topology().get())
+                .forEach(unsaved::remove);
+        completedCopies.stream()
+                .filter(copy -> copy.arcId() == replica.getArcId() && isReplicaUnchanged(copy))
+                .forEach(copy -> copy.intervals().forEach(unsaved::remove));
+        if (!unsaved.isEmpty() && !context.log().getDiskSpace().isFull() && busyArcIds.add(replica.getArcId())) {
+            Copy copy = new Copy(replica.getArcId(), machine.getAppliedIndex(), unsaved.toList());
+            saveIntervals(copy.arcId(), extent, copy.intervals(), response -> onReplicaCopied(copy, response));
+        }
+        return unsaved.isEmpty();
     }
 
     /** Starts the missing copies, and returns whether this or an earlier process may have made one that is still needed. */
@@ -41,15 +93,42 @@ final class RollbackCopies {
                 .toList();
         copiedArcIds.retainAll(
                 missing.stream().map(placement -> placement.arc().id()).toList());
-        if (context.topology().getVersion().required() < RETAINED_RANGES_FORMAT_VERSION) {
+        boolean hasRanges = !replicas.getRetainedRanges().listExtents().isEmpty();
+        completedCopies.removeIf(copy -> !hasRanges && !isReplicaUnchanged(copy));
+        if (isRollbackPossible()) {
             missing.forEach(this::copyRange);
         }
-        return activeCount > 0 || !missing.isEmpty();
+        return mayNeedCopies() || !missing.isEmpty();
     }
 
-    /** Returns whether {@link #runMaintenance} may have a range to copy. */
-    boolean hasRanges() {
-        return !replicas.getRetainedRanges().listExtents().isEmpty();
+    /** Returns whether a copy is in progress or complete, or {@link #runMaintenance} may have a range to copy. */
+    boolean mayNeedCopies() {
+        return activeCount > 0
+                || !completedCopies.isEmpty()
+                || !replicas.getRetainedRanges().listExtents().isEmpty();
+    }
+
+    private boolean isRollbackPossible() {
+        return context.topology().getVersion().required() < RETAINED_RANGES_FORMAT_VERSION;
+    }
+
+    private boolean isReplicaUnchanged(Copy copy) {
+        ArcReplica replica = replicas.find(copy.arcId());
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        return machine != null && machine.getAppliedIndex() == copy.appliedIndex();
+    }
+
+    private void onReplicaCopied(Copy copy, Response response) {
+        if (response instanceof Response.ErrorResponse error) {
+            LOGGER.error(
+                    "This node keeps its outdated replica of arc {} until it has saved a copy, or the upgrade is finalized: {}",
+                    copy.arcId(),
+                    error.message());
+            context.scheduler().schedule(RETRY_NANOS, () -> busyArcIds.remove(copy.arcId()));
+        } else {
+            completedCopies.add(copy);
+            busyArcIds.remove(copy.arcId());
+        }
     }
 
     private boolean lacksState(Placement placement) {
@@ -61,10 +140,22 @@ final class RollbackCopies {
     private void copyRange(Placement placement) {
         long arcId = placement.arc().id();
         Extent extent = placement.arc().extent();
-        List<Interval> intervals = replicas.getRetainedRanges().listIntervals(extent);
-        if (intervals.isEmpty() || !copiedArcIds.add(arcId)) {
-            return;
+        IntervalSet unsaved = IntervalSet.copyOf(replicas.getRetainedRanges().listIntervals(extent));
+        RetainedRange range = replicas.getRetainedRanges().findRange(extent);
+        completedCopies.stream()
+                .filter(copy -> range != null && copy.appliedIndex() == range.appliedIndex())
+                .forEach(copy -> copy.intervals().forEach(unsaved::remove));
+        if (!unsaved.isEmpty() && copiedArcIds.add(arcId)) {
+            saveIntervals(arcId, extent, unsaved.toList(), response -> {
+                if (response instanceof Response.ErrorResponse error) {
+                    LOGGER.error(
+                            "Do not roll this node back before it has a replica of arc {}: {}", arcId, error.message());
+                }
+            });
         }
+    }
+
+    private void saveIntervals(long arcId, Extent extent, List<Interval> intervals, Consumer<Response> callback) {
         activeCount++;
         saver.saveIntervals(
                 new RepairRequest.SaveIntervals(
@@ -72,12 +163,7 @@ final class RollbackCopies {
                 /* isPending= */ true,
                 response -> {
                     activeCount--;
-                    if (response instanceof Response.ErrorResponse error) {
-                        LOGGER.error(
-                                "Do not roll this node back before it has a replica of arc {}: {}",
-                                arcId,
-                                error.message());
-                    }
+                    callback.accept(response);
                 });
     }
 }

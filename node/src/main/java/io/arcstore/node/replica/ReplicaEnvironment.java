@@ -1,7 +1,9 @@
 package io.arcstore.node.replica;
 
+import io.arcstore.model.Extent;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.raft.RaftHost;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica needs from the other parts of its node. */
 public interface ReplicaEnvironment {
@@ -19,4 +21,11 @@ public interface ReplicaEnvironment {
 
     /** Reports that {@code machine} has just applied the entry at which the replicas of its arc are compared. */
     void onComparisonBegun(ArcStateMachine machine);
+
+    /**
+     * Returns whether the state of {@code replica} may be discarded now. Otherwise it starts what that awaits, and the caller asks again.
+     *
+     * @param replaced the extent of the snapshot that follows, or null if the arc has moved away
+     */
+    boolean prepareDiscard(ArcReplica replica, @Nullable Extent replaced);
 }

@@ -301,7 +301,7 @@ public final class ReplicaRegistry {
                         context.topology().get().findPlacement(replica.getId().arcId())));
     }
 
-    ReplicaEnvironment getEnvironment() {
+    public ReplicaEnvironment getEnvironment() {
         return environment;
     }
 
@@ -397,7 +397,7 @@ public final class ReplicaRegistry {
 
     private void deleteUnplacedReplicas() {
         for (ArcReplica replica : getAll()) {
-            if (isUnplaced(replica) && replica.isAppliedOrSuspended()) {
+            if (isUnplaced(replica) && replica.isAppliedOrSuspended() && environment.prepareDiscard(replica, null)) {
                 context.counters().increment(Counter.REPLICAS_DELETED);
                 deleteReplica(replica);
             }

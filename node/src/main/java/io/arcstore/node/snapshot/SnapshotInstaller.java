@@ -122,7 +122,10 @@ final class SnapshotInstaller {
     }
 
     private boolean canInstall(ArcReplica replica, ArcStateMachine machine) {
-        return replica.needsSnapshot(machine.getState()) && !replicas.isOccupiedByOther(machine.getArc());
+        return replica.needsSnapshot(machine.getState())
+                && !replicas.isOccupiedByOther(machine.getArc())
+                && replicas.getEnvironment()
+                        .prepareDiscard(replica, machine.getArc().extent());
     }
 
     private void reserveExtent(ArcReplica replica, ArcStateMachine machine) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** A log, a store of applied positions and a restart memory, whose syncs the test controls. It lists all that a crash can leave. */
 final class ModelDisk implements LogStore, RestartMemory {
@@ -109,6 +110,11 @@ final class ModelDisk implements LogStore, RestartMemory {
     @Override
     public byte[] readRecord(long address) {
         return records.get((int) address);
+    }
+
+    @Override
+    public void scanRecords(Consumer<byte[]> visitor) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

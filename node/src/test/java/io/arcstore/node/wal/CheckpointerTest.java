@@ -13,6 +13,7 @@ import java.nio.LongBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class CheckpointerTest {
@@ -104,6 +105,11 @@ class CheckpointerTest {
         PaddedLogStore(double writeAmplification, long maxCheckpointBytes) {
             this.writeAmplification = writeAmplification;
             this.maxCheckpointBytes = maxCheckpointBytes;
+        }
+
+        @Override
+        public void scanRecords(Consumer<byte[]> visitor) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

@@ -2,8 +2,10 @@ package io.arcstore.storage.api;
 
 import io.arcstore.protocol.DiskSpace;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.nio.LongBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The write-ahead log that all arcs of a node share: a sequence of opaque records. After a crash it holds a prefix of
@@ -27,6 +29,12 @@ public interface LogStore {
 
     /** Reads a replayed record again, on the calling thread. An address is valid until the first {@link #createMarker}. */
     byte[] readRecord(long address);
+
+    /**
+     * Passes every durable record that is readable to {@code visitor}, oldest first. They may include deleted ones. It blocks, and any
+     * thread may call it after the replay.
+     */
+    void scanRecords(Consumer<byte[]> visitor) throws IOException;
 
     /**
      * Appends {@code records}, which are heap buffers that the caller no longer uses. Callbacks run in append order, once

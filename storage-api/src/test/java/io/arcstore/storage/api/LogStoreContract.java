@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -80,6 +81,21 @@ public abstract class LogStoreContract extends StoreContract<LogStore> {
         records.reversed()
                 .forEach(
                         (address, record) -> assertThat(log.readRecord(address)).isEqualTo(record));
+    }
+
+    @Test
+    void scanYieldsTheReplayedAndTheAppendedRecords() throws IOException {
+        restartAndReplay();
+        List<String> records = createRecords(40);
+        appendDurably(records.subList(0, 10));
+        restartAndReplay();
+        log.createMarker(false);
+        records.subList(10, 40).forEach(record -> appendDurably(List.of(record)));
+        List<String> scanned = new ArrayList<>();
+
+        log.scanRecords(record -> scanned.add(new String(record, UTF_8)));
+
+        assertThat(scanned).isEqualTo(records);
     }
 
     @Test

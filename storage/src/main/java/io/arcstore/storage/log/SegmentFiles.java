@@ -15,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -54,6 +57,10 @@ public final class SegmentFiles {
     private final Map<Long, SegmentReader> openReaders = new HashMap<>();
     private final ByteBuffer writeBuffer = SegmentWriter.allocateBuffer();
     private final SecureRandom saltGenerator = new SecureRandom();
+
+    /** Keeps the writer from overwriting a file that {@link #scanSegments} reads. */
+    private final Lock reuseLock = new ReentrantLock();
+
     private long firstSequence = 1;
     private long lastSequence = 0;
 
@@ -197,6 +204,29 @@ public final class SegmentFiles {
         return reader.readRecord(address & ((1L << OFFSET_BITS) - 1));
     }
 
+    /** Passes on the records of all files, also the released ones. Any thread may call it. */
+    void scanSegments(ReplayListener listener) throws IOException {
+        List<SegmentReader> readers = new ArrayList<>();
+        reuseLock.lock();
+        try {
+            // An open file stays readable if a checkpoint deletes it during the scan.
+            for (long sequence : listSequences(directory)) {
+                SegmentReader reader = SegmentReader.openIfValid(getFile(sequence), sequence);
+                if (reader != null) {
+                    readers.add(reader);
+                }
+            }
+            for (SegmentReader reader : readers) {
+                reader.replayGroups(listener);
+            }
+        } finally {
+            reuseLock.unlock();
+            for (SegmentReader reader : readers) {
+                reader.close();
+            }
+        }
+    }
+
     /** Closes the files that {@link #readRecord} has opened. */
     void closeReaders() throws IOException {
         for (SegmentReader reader : openReaders.values()) {
@@ -210,9 +240,13 @@ public final class SegmentFiles {
         Path file = getFile(lastSequence + 1);
         // A segment that the replay reported as missing is released like any other.
         recycledFiles.removeIf(Files::notExists);
-        if (!recycledFiles.isEmpty()) {
-            Path recycledFile = recycledFiles.remove();
-            disk.runWithSpace(() -> Files.move(recycledFile, file, StandardCopyOption.ATOMIC_MOVE));
+        if (!recycledFiles.isEmpty() && reuseLock.tryLock()) {
+            try {
+                Path recycledFile = recycledFiles.remove();
+                disk.runWithSpace(() -> Files.move(recycledFile, file, StandardCopyOption.ATOMIC_MOVE));
+            } finally {
+                reuseLock.unlock();
+            }
         }
         FileChannel channel = disk.retryWhileFull(() -> channelOpener.openChannel(file));
         try {

@@ -139,6 +139,19 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     }
 
     @Override
+    public void scanRecords(Consumer<byte[]> visitor) throws IOException {
+        files.scanSegments(new ReplayListener() {
+            @Override
+            public void onRecord(long address, byte[] record) {
+                visitor.accept(record);
+            }
+
+            @Override
+            public void onRecordsLost(String description) {}
+        });
+    }
+
+    @Override
     public synchronized void append(List<ByteBuf> records, Runnable onDurable) {
         for (ByteBuf record : records) {
             if (record.readableBytes() > SegmentFormat.MAX_RECORD_BYTES) {

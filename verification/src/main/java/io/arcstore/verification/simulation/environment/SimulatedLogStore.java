@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** An in-memory log. A crash drops any suffix that is not durable, and any prefix whose deletion has begun. */
 public final class SimulatedLogStore implements LogStore {
@@ -48,6 +49,15 @@ public final class SimulatedLogStore implements LogStore {
         }
         disk.coverage.increment("log_records_read_again");
         return records.get(Math.toIntExact(address));
+    }
+
+    @Override
+    public void scanRecords(Consumer<byte[]> visitor) {
+        records.stream()
+                .limit(durableCount)
+                .skip(deletedCount)
+                .filter(record -> !Arrays.equals(record, DiskImage.LOST_RECORD))
+                .forEach(visitor);
     }
 
     @Override

@@ -1,0 +1,206 @@
+package io.arcstore.node.repair;
+
+import io.arcstore.model.Arc;
+import io.arcstore.model.Placement;
+import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.Topology;
+import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.node.state.Command;
+import io.arcstore.node.wal.ReplicaId;
+import io.arcstore.node.wal.WalCodec;
+import io.arcstore.node.wal.WalRecord;
+import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.RepairRequest.SaveBatchParts;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.TransactionId;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogSlice;
+import io.arcstore.storage.api.LogStore;
+import io.arcstore.storage.api.SavedFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves the parts of batches that a partition may have lost, from the logs of its coordinator arc.
+ *
+ * <p>The owners of that arc have applied those entries, so their next checkpoint deletes them, usually before an operator acts. An
+ * owner of the partition therefore requests the files as soon as its election is blocked, and otherwise at the override.
+ */
+final class LoggedBatchParts {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LoggedBatchParts.class);
+
+    /** An equal request within this time after a scan gets the response of that scan. */
+    private static final long RESPONSE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** Bounds the mutations in memory. Each such amount goes to files with the next higher id. */
+    private static final long MAX_FILE_BYTES = 16 << 20;
+
+    private record Call(String nodeId, SaveBatchParts request) {}
+
+    private final NodeContext context;
+    private final ReplicaRegistry replicas;
+    private final LogStore logStore;
+    private final SavedFiles files;
+    private final RequestDeduplicator deduplicator;
+
+    /** The calls of blocked replicas that have succeeded or are in flight. */
+    private final Set<Call> startedCalls = new HashSet<>();
+
+    private long lastFileId;
+
+    LoggedBatchParts(NodeContext context, ReplicaRegistry replicas, LogStore logStore, SavedFiles files) {
+        this.context = context;
+        this.replicas = replicas;
+        this.logStore = logStore;
+        this.files = files;
+        this.deduplicator = new RequestDeduplicator(context.scheduler(), RESPONSE_RETENTION_NANOS);
+    }
+
+    void runMaintenance() {
+        List<Call> calls = new ArrayList<>();
+        for (ArcReplica replica : replicas.getAll()) {
+            if (replica.getRaft().isBlockedByLogLoss() || replica.getRaft().isBlockedByOldCopies()) {
+                calls.addAll(listCalls(replica.getArcId()));
+            }
+        }
+        startedCalls.removeIf(call -> hasLeader(call.request().arcId()));
+        calls.forEach(this::startCall);
+    }
+
+    void onOverride() {
+        for (Placement placement : context.topology().get().getPlacements()) {
+            if (placement.getInvolvedNodes().contains(context.nodeId())
+                    && !hasLeader(placement.arc().id())) {
+                listCalls(placement.arc().id()).forEach(this::startCall);
+            }
+        }
+    }
+
+    void onRequest(SaveBatchParts request, Consumer<Response> responder) {
+        deduplicator.runOnce(request, responder, callback -> {
+            Map<Long, Long> finishedIndexesByArcId = findFinishedIndexes(request);
+            long timeMillis = context.scheduler().getWallClockMillis();
+            context.store()
+                    .computeOffLoop(
+                            () -> DocumentSaver.runFileTask(
+                                    () -> saveParts(request, finishedIndexesByArcId, timeMillis)),
+                            callback);
+        });
+    }
+
+    private boolean hasLeader(long arcId) {
+        ArcReplica replica = replicas.find(arcId);
+        return replica != null && replica.getRaft().hasLiveLeader();
+    }
+
+    /** Returns no call unless the arc starts inside a root. */
+    private List<Call> listCalls(long arcId) {
+        Topology topology = context.topology().get();
+        ArcReplica replica = replicas.find(arcId);
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        Placement placement = topology.findPlacement(arcId);
+        Arc arc = machine != null ? machine.getArc() : placement != null ? placement.arc() : null;
+        Position root = arc == null
+                ? null
+                : PositionCodec.findEnclosingRoot(arc.extent().interval().start());
+        Arc coordinator = root == null ? null : topology.getArcIndex().findContaining(root);
+        if (arc == null || coordinator == null) {
+            return List.of();
+        }
+        SaveBatchParts request = new SaveBatchParts(
+                arcId,
+                arc.extent(),
+                machine == null ? null : machine.getTransactions().lastFinished());
+        return topology.getPlacement(coordinator.id()).getInvolvedNodes().stream()
+                .map(nodeId -> new Call(nodeId, request))
+                .toList();
+    }
+
+    private void startCall(Call call) {
+        if (context.topology().isEnabled(call.request()) && startedCalls.add(call)) {
+            context.calls().call(call.nodeId(), call.request(), OwnerCalls.TIMEOUT_NANOS, response -> {
+                if (response instanceof Response.ErrorResponse) {
+                    startedCalls.remove(call);
+                }
+            });
+        }
+    }
+
+    /** Returns the log index of the last transaction that the partition has finished, if this node can derive it from its number. */
+    private Map<Long, Long> findFinishedIndexes(SaveBatchParts request) {
+        TransactionId finished = request.lastFinished();
+        for (ArcReplica replica : replicas.getAll()) {
+            ArcStateMachine machine = replica.findMachine();
+            if (finished != null && machine != null && machine.getArc().extent().contains(finished.root())) {
+                long index = finished.number() - machine.getTransactions().numberOffset();
+                if (index <= replica.getRaft().getLog().getLastIndex()) {
+                    return Map.of(replica.getArcId(), index);
+                }
+            }
+        }
+        return Map.of();
+    }
+
+    private synchronized Response saveParts(
+            SaveBatchParts request, Map<Long, Long> finishedIndexesByArcId, long timeMillis) throws IOException {
+        lastFileId = Math.max(lastFileId, timeMillis);
+        PartCollector collector = new PartCollector(request);
+        logStore.scanRecords(record -> {
+            if (WalCodec.decode(record) instanceof WalRecord.EntriesAppended(ReplicaId id, LogSlice slice)) {
+                long finishedCount = finishedIndexesByArcId.getOrDefault(id.arcId(), 0L) - slice.previousIndex();
+                slice.entries().stream().skip(Math.max(0, finishedCount)).forEach(collector::addEntry);
+            }
+        });
+        collector.writeFiles();
+        return new Response.Done();
+    }
+
+    private final class PartCollector {
+        private final SaveBatchParts request;
+        private final List<Mutation> mutations = new ArrayList<>();
+        private long byteCount;
+
+        PartCollector(SaveBatchParts request) {
+            this.request = request;
+        }
+
+        void addEntry(Entry entry) {
+            if (UnappliedWrites.decodeCommand(entry) instanceof Command.BeginTransaction begin) {
+                List<Mutation> parts = begin.writes().stream()
+                        .flatMap(write -> write.mutations().stream())
+                        .filter(mutation -> request.extent().overlaps(mutation.getInterval()))
+                        .toList();
+                mutations.addAll(parts);
+                byteCount += Mutation.countBytes(parts);
+            }
+            if (byteCount >= MAX_FILE_BYTES) {
+                writeFiles();
+            }
+        }
+
+        void writeFiles() {
+            try {
+                new MutationSaver(files, request.arcId(), ++lastFileId, /* isPending= */ false)
+                        .saveEarlierMutations(mutations);
+            } catch (IOException failure) {
+                LOGGER.error("Cannot save the parts of batches that arc {} may have lost.", request.arcId(), failure);
+                throw new UncheckedIOException(failure);
+            }
+            mutations.clear();
+            byteCount = 0;
+        }
+    }
+}
