@@ -55,7 +55,8 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
         this.connector = connector;
         this.submissions = new SubmissionQueue(this);
         this.maxQueuedRequests = (long) options.maxInFlightRequests() + SPARE_QUEUED_REQUESTS;
-        this.router = new Router(this, new SplittableRandom(new SecureRandom().nextLong()), this, options.seeds());
+        this.router = new Router(
+                this, new SplittableRandom(new SecureRandom().nextLong()), this, options.seeds(), requestClass);
         eventLoop.execute(Futures::markIoThread);
         this.timers = List.of(
                 repeatTask(1, () -> List.copyOf(connections.values()).forEach(NodeConnection::checkTimeout)),

@@ -61,6 +61,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private int silentTicks;
     private boolean isAwaitingInput;
     private boolean isAccepted;
+    private boolean hasReadCompletedFrame;
     private boolean isFlushScheduled;
     private boolean isClosed;
 
@@ -137,6 +138,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (isClosed) {
             return;
         }
+        hasReadCompletedFrame = true;
         if (isAccepted) {
             onResponseFrame(Frames.RESPONSE.readWhole(body));
         } else {
@@ -190,7 +192,11 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (isAccepted) {
             silentTicks = 0;
             isAwaitingInput = false;
+            if (!hasReadCompletedFrame) {
+                router.onPartialResponse(address);
+            }
         }
+        hasReadCompletedFrame = false;
     }
 
     @Override

@@ -73,9 +73,17 @@ public sealed interface Request
      * Asks a confirming voter for a {@link Response.ProbeResult}.
      *
      * @param position any position that the read scans, if the voter is to search its log for the root of that position
+     * @param isLeaderQuery whether the probe asks for the leader on behalf of a write, and confirms no read
      */
     @Tag(54028)
-    record Probe(long arcId, @OptionalField(1) @Nullable Position position) implements Request {}
+    record Probe(
+            long arcId,
+            @OptionalField(1) @Nullable Position position,
+            @OptionalField(2) boolean isLeaderQuery) implements Request {
+        public Probe(long arcId, @Nullable Position position) {
+            this(arcId, position, false);
+        }
+    }
 
     /**
      * An atomic write inside the subtree of {@code root}; the leader answers with a {@link Response.WriteResult}.

@@ -103,13 +103,20 @@ public sealed interface Response
      * @param requiredIndex a positive upper bound of the entries in its log, committed or not, that affect the root or change the
      *     arc. It is 0 for a probe without a position, and from a node of protocol 4.
      * @param isNodeSlow whether the node considers itself slower than its peers
+     * @param leaderHint for a leader query, the leader if the node reaches it. A node before protocol 6 names none.
      */
     @Tag(20830)
     record ProbeResult(
             long incarnationId,
             long term,
             @OptionalField(1) long requiredIndex,
-            @OptionalField(2) boolean isNodeSlow) implements Response {
+            @OptionalField(2) boolean isNodeSlow,
+            @OptionalField(3) @Nullable String leaderHint)
+            implements Response {
+        public ProbeResult(long incarnationId, long term, long requiredIndex, boolean isNodeSlow) {
+            this(incarnationId, term, requiredIndex, isNodeSlow, null);
+        }
+
         boolean hasReplica() {
             return incarnationId != 0;
         }

@@ -17,6 +17,9 @@ final class Attempt {
     /** The number of pending attempts at the peer when this one was sent, itself included. */
     int queueLength;
 
+    /** When its peer was first found to have answered a later request, or -1. */
+    long overtakenNanos = -1;
+
     /** The score that judges this attempt, once a sweep has found it unanswered after the hedge delay. */
     private @Nullable TailScore lateScore;
 

@@ -58,6 +58,11 @@ abstract class Call {
         return 0;
     }
 
+    /** Returns the bytes of documents that each attempt carries. */
+    long getRequestBytes() {
+        return 0;
+    }
+
     final int compareWakeOrder(Call other) {
         return wakeNanos != other.wakeNanos
                 ? Long.compare(wakeNanos, other.wakeNanos)

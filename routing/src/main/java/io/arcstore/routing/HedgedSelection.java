@@ -1,5 +1,6 @@
 package io.arcstore.routing;
 
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +45,9 @@ final class HedgedSelection extends OwnerSelection {
         Peer other = OwnerRanking.selectReader(this, call, route, nowNanos);
         if (other == null
                 || other.queue.isTooLong(call.getTimeoutNanos(), nowNanos)
-                || !(other.queue.isShort() || late.isSilent())) {
+                || !(other.queue.isShort() || late.isSilent())
+                || (context.requestClass() == RequestClass.LARGE
+                        && !LargeHedgePolicy.admitHedge(context.monitor(), call, other, nowNanos))) {
             return null;
         }
         if (context.hedgePolicy().allowsHedge(newest, other, nowNanos)

@@ -1,5 +1,6 @@
 package io.arcstore.routing;
 
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects the believed leader. While that is unknown, down, refusing or silent, one call at a time polls the other
  * owners, whose answers update the hint that all waiting calls to the arc follow. So the load of a failover on the
- * surviving nodes does not grow with the number of waiting writes.
+ * surviving nodes does not grow with the number of waiting writes. Copies of larger writes would fill a slow link, so an owner gets
+ * one only after it has named no leader in the answer to a probe.
  *
  * <p>A node that is clearly slower than another owner has probably handed over its leaderships. So the first attempt goes to that owner, which
  * is the new leader or names it.
@@ -17,6 +19,7 @@ final class LeaderSelection extends OwnerSelection {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long PING_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
     private static final long POLL_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     /** A leader that still answers this client may have been deposed without knowing it. */
     private static final long RESPONSIVE_LEADER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -24,6 +27,9 @@ final class LeaderSelection extends OwnerSelection {
     private static final int MIN_DELAYS_UNTIL_RESPONSIVE_POLL = 8;
 
     private boolean isFirstAttempt = true;
+
+    /** The owner that has just answered a leader query of this call without naming a leader. */
+    private @Nullable Peer peerWithoutLeader;
 
     LeaderSelection(RouterContext context) {
         super(context);
@@ -35,6 +41,11 @@ final class LeaderSelection extends OwnerSelection {
         Peer leader = context.table().findMemberPeer(route.leader);
         if (leader != null && isEligible(call, leader, nowNanos)) {
             return isFirstAttempt ? selectFirstPeer(call, route, leader, nowNanos) : leader;
+        }
+        Peer queriedPeer = peerWithoutLeader;
+        peerWithoutLeader = null;
+        if (queriedPeer != null && isEligible(call, queriedPeer, nowNanos)) {
+            return queriedPeer;
         }
         long intervalNanos = POLL_INTERVAL_NANOS;
         Attempt pending = leader == null ? null : call.findPendingAttempt(leader);
@@ -53,7 +64,13 @@ final class LeaderSelection extends OwnerSelection {
                 intervalNanos = RESPONSIVE_LEADER_POLL_NANOS;
             }
         }
-        return nowNanos - route.lastPollNanos < intervalNanos ? null : selectPolledPeer(call, route, nowNanos);
+        Peer polledPeer =
+                nowNanos - route.lastPollNanos < intervalNanos ? null : selectPolledPeer(call, route, nowNanos);
+        if (polledPeer != null && pending != null && call.getRequestBytes() >= MIN_EXPENSIVE_REQUEST_BYTES) {
+            queryLeader(call, route, polledPeer, nowNanos);
+            return null;
+        }
+        return polledPeer;
     }
 
     @Override
@@ -77,11 +94,32 @@ final class LeaderSelection extends OwnerSelection {
         route.setLeader(hint == null ? attempt.peer.nodeId : hint);
     }
 
+    private void queryLeader(Call call, Route route, Peer peer, long nowNanos) {
+        // On a slow link all arcs are queried at once, for as long as their writes are in transit.
+        route.lastPollNanos = nowNanos + getBackoffNanos(call, nowNanos) - POLL_INTERVAL_NANOS;
+        Dispatcher dispatcher = context.dispatcher();
+        Request query = new Request.Probe(route.arc.id(), null, /* isLeaderQuery= */ true);
+        dispatcher.start(new DirectCall(dispatcher, peer, query, QUERY_TIMEOUT_NANOS, response -> {
+            if (response instanceof Response.ProbeResult result) {
+                if (result.leaderHint() == null) {
+                    peerWithoutLeader = peer;
+                } else {
+                    route.setLeader(result.leaderHint());
+                }
+                dispatcher.advance(call, dispatcher.getNanos());
+            }
+        }));
+    }
+
     private Peer selectFirstPeer(Call call, Route route, Peer leader, long nowNanos) {
         isFirstAttempt = false;
         if (leader.queue.isTooLong(call.getTimeoutNanos(), nowNanos)) {
             // The call is then refused. Only a first attempt can be, so a redirect by another owner would bypass that
             // limit.
+            return leader;
+        }
+        if (call.getRequestBytes() >= MIN_EXPENSIVE_REQUEST_BYTES && !leader.isReportedSlow) {
+            // On a slow link, the pings that wait behind its writes make any leader look slow.
             return leader;
         }
         for (Peer peer : context.table().getCandidates(route)) {

@@ -1,5 +1,6 @@
 package io.arcstore.routing;
 
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,12 @@ abstract class OwnerSelection {
     private static final long MAX_EARLY_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private static final int CALL_AGE_PER_EARLY_BACKOFF = 4;
+
+    /** A smaller request is repeated without evidence that its earlier attempt is no longer in transit. */
+    static final long MIN_EXPENSIVE_REQUEST_BYTES = 1 << 10;
+
+    /** The time that a node is given for each byte of a request after its arrival: 1 s for 4 MiB. */
+    private static final long PROCESSING_NANOS_PER_BYTE = 250;
 
     final RouterContext context;
     private List<Peer> refusingPeers = List.of();
@@ -65,10 +72,26 @@ abstract class OwnerSelection {
             clearRefusals();
         }
         Attempt pending = call.findPendingAttempt(peer);
-        return !peer.isDown()
-                && !refusingPeers.contains(peer)
-                && (pending == null
-                        || nowNanos - pending.sentNanos >= call.getTimeoutNanos() * (peer.queue.isShort() ? 1 : 2) / 3);
+        return !peer.isDown() && !refusingPeers.contains(peer) && (pending == null || checkLoss(pending, nowNanos));
+    }
+
+    /** A large request or result can still be in transit, until its peer has answered a later request on the same connection. */
+    private boolean checkLoss(Attempt attempt, long nowNanos) {
+        Peer peer = attempt.peer;
+        long overdueNanos = attempt.sentNanos + attempt.call.getTimeoutNanos() * (peer.queue.isShort() ? 1 : 2) / 3;
+        if (nowNanos < overdueNanos) {
+            return false;
+        }
+        long requestBytes = attempt.call.getRequestBytes();
+        if (requestBytes < MIN_EXPENSIVE_REQUEST_BYTES && context.requestClass() != RequestClass.LARGE) {
+            return true;
+        } else if (!peer.hasAnsweredRequestSentAfter(overdueNanos)) {
+            context.monitor().ping(peer, nowNanos);
+            return false;
+        } else if (attempt.overtakenNanos < 0) {
+            attempt.overtakenNanos = nowNanos;
+        }
+        return nowNanos - attempt.overtakenNanos >= PROCESSING_NANOS_PER_BYTE * requestBytes;
     }
 
     static long getBackoffNanos(Call call, long nowNanos) {

@@ -35,6 +35,9 @@ final class Peer {
 
     long nextPingNanos;
 
+    /** When bytes last arrived that completed no response. */
+    long lastPartialResponseNanos = -1;
+
     /** Not null while its last answer is from another cluster, or from a divergent history. It then counts as down. */
     @Nullable
     String mismatchReason;
@@ -46,6 +49,7 @@ final class Peer {
     boolean isAvoided;
 
     private long lastAnswerNanos = -1;
+    private long newestAnsweredSentNanos = -1;
     private long lastTimelyAnswerNanos = -1;
     private long silenceDetectionNanos;
     private long failureNanos;
@@ -67,6 +71,7 @@ final class Peer {
             probeScore.raiseTo(SCORE_AFTER_ABSENCE, nowNanos);
         }
         lastAnswerNanos = nowNanos;
+        newestAnsweredSentNanos = Math.max(newestAnsweredSentNanos, sentNanos);
         isDown = false;
         disconnectReason = null;
         isSilent = false;
@@ -135,6 +140,10 @@ final class Peer {
 
     long getLastAnswerNanos() {
         return lastAnswerNanos;
+    }
+
+    boolean hasAnsweredRequestSentAfter(long nanos) {
+        return newestAnsweredSentNanos > nanos;
     }
 
     String describeFailure(boolean mayHaveArrived) {

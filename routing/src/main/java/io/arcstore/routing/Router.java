@@ -12,6 +12,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
@@ -49,11 +50,21 @@ public final class Router {
      * @param random must differ between routers and between starts, because it supplies the request ids
      */
     public Router(Scheduler scheduler, RandomGenerator random, RequestSender sender, List<String> seeds) {
+        this(scheduler, random, sender, seeds, RequestClass.MIXED);
+    }
+
+    /** Creates a router whose connections carry the requests of {@code requestClass}. */
+    public Router(
+            Scheduler scheduler,
+            RandomGenerator random,
+            RequestSender sender,
+            List<String> seeds,
+            RequestClass requestClass) {
         this.dispatcher = new Dispatcher(scheduler, random, sender);
         this.table = new RouteTable(seeds);
         this.identityCheck = new IdentityCheck(dispatcher, table);
-        this.context =
-                new RouterContext(dispatcher, table, new HedgePolicy(), new ClusterMonitor(dispatcher, table, random));
+        this.context = new RouterContext(
+                dispatcher, table, new HedgePolicy(), new ClusterMonitor(dispatcher, table, random), requestClass);
         this.splitRootReader = new SplitRootReader(context, random);
         this.clientId = random.nextLong();
     }
@@ -69,6 +80,11 @@ public final class Router {
             table.offerSignedHistory(history, /* isFresh= */ true);
         }
         onResponse(callId, history == null ? response : identityCheck.filterResponse(callId, response, history));
+    }
+
+    /** Reports that bytes from {@code address} have arrived which complete no response. */
+    public void onPartialResponse(String address) {
+        table.getPeer(address).lastPartialResponseNanos = dispatcher.getNanos();
     }
 
     /** Returns whether the host must know the cluster of a node before it calls {@link #confirmSending} for {@code request}. */

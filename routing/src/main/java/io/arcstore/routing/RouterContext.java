@@ -1,4 +1,11 @@
 package io.arcstore.routing;
 
+import io.arcstore.protocol.RequestClass;
+
 /** The state that all calls of one router share. */
-record RouterContext(Dispatcher dispatcher, RouteTable table, HedgePolicy hedgePolicy, ClusterMonitor monitor) {}
+record RouterContext(
+        Dispatcher dispatcher,
+        RouteTable table,
+        HedgePolicy hedgePolicy,
+        ClusterMonitor monitor,
+        RequestClass requestClass) {}

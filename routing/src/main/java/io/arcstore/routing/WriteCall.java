@@ -101,7 +101,12 @@ final class WriteCall extends ArcCall {
 
     @Override
     long getMinHedgeDelayNanos(Route route) {
-        return POLL_DELAY_NANOS_PER_BYTE * Mutation.countBytes(plan.mutations());
+        return POLL_DELAY_NANOS_PER_BYTE * getRequestBytes();
+    }
+
+    @Override
+    long getRequestBytes() {
+        return Mutation.countBytes(plan.mutations());
     }
 
     @Override

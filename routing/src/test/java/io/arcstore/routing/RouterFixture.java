@@ -20,6 +20,7 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.ManualScheduler;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScanResult;
 import java.util.ArrayDeque;
@@ -59,7 +60,11 @@ final class RouterFixture extends ManualScheduler {
 
     ToLongFunction<String> roundTripNanos = node -> 0;
     Consumer<Sent> requestListener = sent::add;
-    final Router router = new Router(this, new SplittableRandom(1), this::recordRequest, List.of("n1:1"));
+    final Router router;
+
+    /** What the nodes answer to leader queries. */
+    String leaderHint = "n1";
+
     Topology topology = createTopology(1, ARC);
 
     record Sent(String node, long callId, Request request) {
@@ -96,6 +101,11 @@ final class RouterFixture extends ManualScheduler {
     }
 
     RouterFixture() {
+        this(RequestClass.MIXED);
+    }
+
+    RouterFixture(RequestClass requestClass) {
+        router = new Router(this, new SplittableRandom(1), this::recordRequest, List.of("n1:1"), requestClass);
         OWNERS.forEach(node -> router.callNode(node, new Request.GetTopology(0), TIMEOUT_NANOS, response -> {}));
         advanceMillis(1000);
     }
@@ -199,7 +209,7 @@ final class RouterFixture extends ManualScheduler {
                     () -> probeResults.getOrDefault(
                             node,
                             new Response.ProbeResult(
-                                    getIncarnationId(node), 1, APPLIED_INDEX, slowNodes.contains(node))));
+                                    getIncarnationId(node), 1, APPLIED_INDEX, slowNodes.contains(node), leaderHint)));
         } else {
             requestListener.accept(new Sent(node, callId, request));
         }

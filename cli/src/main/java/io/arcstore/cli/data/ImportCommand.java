@@ -27,11 +27,9 @@ public final class ImportCommand extends ClientCommand {
         try (InputStream input = DataFiles.openInput(file)) {
             RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
             WriteBarrier barrier = WriteBarrier.registerForShutdown();
-            result = new Importer(
-                            batch -> barrier.startWrite(() -> client.batchAsync(batch)),
-                            rootDepths,
-                            progress::reportCount)
-                    .importRecords(input);
+            ThrottledWriter throttledWriter =
+                    new ThrottledWriter(batch -> barrier.startWrite(() -> client.batchAsync(batch)));
+            result = new Importer(throttledWriter::writeBatch, rootDepths, progress::reportCount).importRecords(input);
         }
         Importer.Failure failure = result.failure();
         if (failure != null) {

@@ -7,6 +7,7 @@ import io.arcstore.routing.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +16,11 @@ class ThrottledWriterTest {
     void batchOfAnotherImporterWaitsForTheSharedLimit() throws InterruptedException {
         CompletableFuture<Long> result = new CompletableFuture<>();
         AtomicInteger sentCount = new AtomicInteger();
+        AtomicBoolean isWindowGrowing = new AtomicBoolean(true);
         ThrottledWriter writer = new ThrottledWriter(_ -> {
+            if (isWindowGrowing.get()) {
+                return CompletableFuture.completedFuture(1L);
+            }
             sentCount.incrementAndGet();
             return result;
         });
@@ -23,6 +28,10 @@ class ThrottledWriterTest {
         Runnable write = () -> {
             var _ = writer.writeBatch(batch);
         };
+        for (int count = 0; count < 10; count++) {
+            write.run();
+        }
+        isWindowGrowing.set(false);
         write.run();
         write.run();
         Thread importer = Thread.ofPlatform().daemon().start(write);

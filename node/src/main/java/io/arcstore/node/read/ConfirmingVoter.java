@@ -4,6 +4,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.PeerMessage.ReadProbe;
 import io.arcstore.protocol.PeerMessage.ReadProbeReply;
@@ -42,7 +43,7 @@ public final class ConfirmingVoter {
     }
 
     public static Response answerClientProbe(NodeContext context, ReplicaRegistry replicas, Request.Probe probe) {
-        if (probe.arcId() != Arc.CONTROLLER_ID) {
+        if (probe.arcId() != Arc.CONTROLLER_ID && !probe.isLeaderQuery()) {
             context.counters().increment(Counter.READ_CONFIRMATIONS);
         }
         boolean isNodeSlow = context.peers().isSlow(context.nodeId());
@@ -54,7 +55,10 @@ public final class ConfirmingVoter {
         long requiredIndex = probe.position() == null
                 ? 0
                 : findRequiredIndex(raft.getLog(), probe.position().getRootHash());
-        return new Response.ProbeResult(raft.getSelf().incarnationId(), raft.getTerm(), requiredIndex, isNodeSlow);
+        String leaderHint =
+                probe.isLeaderQuery() ? new ErrorResponses(context, replicas).findLiveLeader(replica) : null;
+        return new Response.ProbeResult(
+                raft.getSelf().incarnationId(), raft.getTerm(), requiredIndex, isNodeSlow, leaderHint);
     }
 
     /** The client does not know the reader's applied index yet, so all entries below the searched ones count as affecting. */

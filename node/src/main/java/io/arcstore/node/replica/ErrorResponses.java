@@ -122,7 +122,7 @@ public final class ErrorResponses {
                 isWrongRoute ? getRoutes(arcId, machine, root) : List.of());
     }
 
-    private @Nullable String findLiveLeader(ArcReplica replica) {
+    public @Nullable String findLiveLeader(ArcReplica replica) {
         String leaderId = replica.getRaft().getLeaderId();
         return leaderId != null
                         && (replica.getRaft().isLeader()
