@@ -171,7 +171,7 @@ public final class Node implements NodeEndpoint {
         confirmer = new ReadConfirmer(context);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
         reads = new ReadService(context, replicas, confirmer, scanner, crossArc);
-        writes = new WriteService(context, replicas, scanner, crossArc::requestUnsealing);
+        writes = new WriteService(context, replicas, scanner, crossArc);
         topologyService = new TopologyService(context, replicas);
         statusCollector = new StatusCollector(context, replicas, topologyService.getHistoryGuard());
         controller =

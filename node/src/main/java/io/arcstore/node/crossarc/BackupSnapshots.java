@@ -21,7 +21,6 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
-import io.arcstore.raft.Entry;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreSnapshot;
 import java.util.HashMap;
@@ -103,12 +102,15 @@ final class BackupSnapshots {
         } else {
             ReadPartition read = new ReadPartition(
                     arcId, capture.extent(), start, List.of(), capture.snapshotId(), capture.commitPauseNanos(), 0, 0);
-            partitionReader.onRead(read, Entry.ALL_KEYS, ReplyChannel.UNBUFFERED, response -> {
-                if (capture.isRetained() && response instanceof Response.PartitionResult result) {
-                    retainSnapshot(new Key(arcId, capture.snapshotId(), result.lastVersion()), replica);
-                }
-                responder.accept(response);
-            });
+            partitionReader.onCapture(
+                    replica,
+                    read,
+                    lastVersion -> {
+                        if (capture.isRetained()) {
+                            retainSnapshot(new Key(arcId, capture.snapshotId(), lastVersion), replica);
+                        }
+                    },
+                    responder);
         }
     }
 

@@ -11,21 +11,25 @@ import io.arcstore.node.read.ReadService;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.write.TransactionService;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.TransactionId;
 import io.arcstore.protocol.TransactionKey;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of this package: one node's parts as coordinator and as partition. */
-public final class CrossArcService implements ReadService.CrossArcReader {
+public final class CrossArcService implements ReadService.CrossArcReader, TransactionService {
     private final PartitionRouter router;
     private final PartitionReader partitionReader;
     private final BackupSnapshots backupSnapshots;
@@ -33,6 +37,7 @@ public final class CrossArcService implements ReadService.CrossArcReader {
     private final Unsealer unsealer;
     private final LockResolver lockResolver;
     private final ReadCoordinator reads;
+    private final PendingAborts pendingAborts;
     private final TransactionCoordinator transactions;
 
     public CrossArcService(NodeContext context, ReplicaRegistry replicas, ReadConfirmer confirmer, ArcScanner scanner) {
@@ -43,7 +48,8 @@ public final class CrossArcService implements ReadService.CrossArcReader {
         unsealer = new Unsealer(context, replicas, router, participant);
         lockResolver = new LockResolver(context, replicas, unsealer);
         reads = new ReadCoordinator(context, replicas, confirmer, router, scanner.getMemory());
-        transactions = new TransactionCoordinator(context, replicas, router);
+        pendingAborts = new PendingAborts(context, router);
+        transactions = new TransactionCoordinator(context, replicas, router, pendingAborts);
     }
 
     @Override
@@ -61,7 +67,17 @@ public final class CrossArcService implements ReadService.CrossArcReader {
         partitionReader.onClientStep(replica, read, tentativeRead, channel, responder);
     }
 
-    /** Starts to remove the seals of a partition that this node leads, for a put at {@code position}. */
+    @Override
+    public void setExpiryChecks(long arcId, Map<RequestId, BooleanSupplier> expiryChecks) {
+        transactions.setExpiryChecks(arcId, expiryChecks);
+    }
+
+    @Override
+    public boolean hasUnavailableParticipant(Request.Write write) {
+        return pendingAborts.hasParticipantOf(write);
+    }
+
+    @Override
     public void requestUnsealing(long arcId, Position root, Position position) {
         unsealer.requestUnsealing(arcId, root, position);
     }
@@ -72,8 +88,7 @@ public final class CrossArcService implements ReadService.CrossArcReader {
 
     public void onPartitionRequest(PartitionRequest request, ReplyChannel channel, Consumer<Response> responder) {
         switch (request) {
-            case PartitionRequest.ReadPartition read ->
-                partitionReader.onRead(read, read.root().getRootHash(), channel, responder);
+            case PartitionRequest.ReadPartition read -> partitionReader.onRead(read, channel, responder);
             case PartitionRequest.ReadSinglePartition(
                     long arcId,
                     Extent extent,
@@ -83,7 +98,6 @@ public final class CrossArcService implements ReadService.CrossArcReader {
                     long maxBytes) ->
                 partitionReader.onRead(
                         new PartitionRequest.ReadPartition(arcId, extent, root, scans, 0, 0, stopBytes, maxBytes),
-                        root.getRootHash(),
                         channel,
                         responder);
             case PartitionRequest.PrepareParticipant(

@@ -27,6 +27,7 @@ import io.arcstore.raft.Entry;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the part of one partition in a cross-arc read. */
@@ -54,16 +55,28 @@ final class PartitionReader {
                 scanner.getMemory().getSmallBytes());
     }
 
-    /** A read without scans includes every committed write to the root with {@code rootHash}, which may stand for all roots. */
-    void onRead(ReadPartition read, long rootHash, ReplyChannel channel, Consumer<Response> responder) {
+    /** A read without scans includes every committed write to its root. */
+    void onRead(ReadPartition read, ReplyChannel channel, Consumer<Response> responder) {
         context.counters().increment(Counter.READS);
         ArcReplica replica = replicas.find(read.arcId());
         if (replica == null) {
             responder.accept(errorResponses.createNotOwner(read.arcId(), read.root(), "has no replica of"));
             return;
         }
-        new PendingRead(replica, read, rootHash, channel, responder)
+        new PendingRead(replica, read, read.root().getRootHash(), channel, responder)
                 .start(read.commitPauseNanos() > 0 && !read.scans().isEmpty());
+    }
+
+    /** Reads the last version of the whole arc. {@code onVersionRead} runs while the store is at that version. */
+    void onCapture(ArcReplica replica, ReadPartition read, LongConsumer onVersionRead, Consumer<Response> responder) {
+        context.counters().increment(Counter.READS);
+        new PendingRead(replica, read, Entry.ALL_KEYS, ReplyChannel.UNBUFFERED, responder) {
+            @Override
+            Response createResult(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
+                onVersionRead.accept(lastVersion);
+                return super.createResult(machine, lastVersion, results);
+            }
+        }.start(/* isValidatedLater= */ false);
     }
 
     void onClientStep(
@@ -281,9 +294,8 @@ final class PartitionReader {
             if (isCurrent(machine)) {
                 getReplica().countRead();
                 Response result = createResult(machine, lastVersion, results);
-                // A commit pause would delay the outcomes, so the validation waits for them instead. A backup takes its
-                // snapshot in the responder.
-                if (read.commitPauseNanos() > 0 || getRootHash() == Entry.ALL_KEYS) {
+                // A commit pause would delay the outcomes, so the validation waits for them instead.
+                if (read.commitPauseNanos() > 0) {
                     responder.accept(result);
                 } else {
                     runWhenLogged(machine, context.getNanos(), () -> responder.accept(result));

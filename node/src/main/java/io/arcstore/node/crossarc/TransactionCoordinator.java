@@ -6,6 +6,7 @@ import io.arcstore.model.Extent;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.RecoveryCommands;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
@@ -16,16 +17,24 @@ import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PrepareResult;
+import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.TransactionKey;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
- * Takes the open transaction of a coordinator arc through two-phase commit, on its leader. It keeps no state that matters: the
+ * Takes the open transaction of a coordinator arc through two-phase commit, on its leader. The
  * next step always follows from the applied log, so a new leader continues from there.
+ *
+ * <p>A write is ordered among those of its partitions only by the decision. So it commits only if that is proposed before its deadline. A new
+ * leader knows no deadline, and aborts without a result, after which a retry starts another transaction.
  */
 final class TransactionCoordinator {
     /** After this time without all votes, the transaction aborts, which unlocks the participants that have voted. */
@@ -34,21 +43,29 @@ final class TransactionCoordinator {
     /** Applies instead while every missing vote is being evaluated. Merging the largest patches takes seconds. */
     private static final long EVALUATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** After this time, an unanswered abort goes to {@link PendingAborts} and the transaction closes. */
+    private static final long ABORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final int RETRYABLE_ABORT_FORMAT_VERSION = 6;
     private static final int ATTRIBUTED_REFUSALS_FORMAT_VERSION = 6;
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final PartitionRouter router;
+    private final PendingAborts pendingAborts;
+    private final Map<Long, Map<RequestId, BooleanSupplier>> expiryChecksByArcId = new HashMap<>();
 
     /** The coordinator arcs that have a step in progress. */
     private final Set<Long> activeArcIds = new HashSet<>();
 
-    TransactionCoordinator(NodeContext context, ReplicaRegistry replicas, PartitionRouter router) {
+    TransactionCoordinator(
+            NodeContext context, ReplicaRegistry replicas, PartitionRouter router, PendingAborts pendingAborts) {
         this.context = context;
         this.replicas = replicas;
         this.router = router;
+        this.pendingAborts = pendingAborts;
     }
 
     /**
@@ -59,9 +76,16 @@ final class TransactionCoordinator {
         return context.topology().getVersion().enabled() >= ATTRIBUTED_REFUSALS_FORMAT_VERSION;
     }
 
+    void setExpiryChecks(long arcId, Map<RequestId, BooleanSupplier> expiryChecks) {
+        expiryChecksByArcId.put(arcId, expiryChecks);
+    }
+
     void onArcChanged(long arcId) {
         ArcReplica replica = replicas.find(arcId);
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (replica == null || !replica.getRaft().isLeader()) {
+            expiryChecksByArcId.remove(arcId);
+        }
         if (replica == null || machine == null || !replica.getRaft().isEstablishedLeader()) {
             return;
         }
@@ -108,6 +132,10 @@ final class TransactionCoordinator {
         }
 
         private void callParticipants() {
+            if (!transaction.isDecided() && countUnexpiredWrites() == 0) {
+                continuePhase(/* isComplete= */ true, () -> proposeDecision(createExpiryVote(0)));
+                return;
+            }
             router.learnSplit(machine);
             List<Arc> participants = router.findPartitions(transaction.id().root());
             // A deposed leader must not prepare a participant that was split from the coordinator arc after the
@@ -116,10 +144,9 @@ final class TransactionCoordinator {
             if (participants == null
                     || participants.stream()
                             .noneMatch(participant -> participant.extent().equals(coordinatorExtent))) {
-                onResponses(
-                        List.of(coordinatorExtent),
-                        List.of(Response.ErrorResponse.of(
-                                ErrorCode.STALE_EPOCH, "the participants of the root are not known")));
+                continuePhase(
+                        !transaction.isDecided() && hasElapsed(PREPARE_TIMEOUT_NANOS),
+                        () -> proposeDecision(createAbortVote("the participants of the root are not known")));
                 return;
             }
             List<PartitionRequest> requests = participants.stream()
@@ -130,13 +157,17 @@ final class TransactionCoordinator {
                     .map(this::createRequest)
                     .toList();
             router.callPartitions(transaction.id().root(), requests, responses -> {
+                if (transaction.isDecided()) {
+                    onFinishResponses(requests, responses);
+                    return;
+                }
                 informedExtents.clear();
                 for (int index = 0; index < requests.size(); index++) {
                     if (!(responses.get(index) instanceof Response.ErrorResponse)) {
                         informedExtents.add(requests.get(index).extent());
                     }
                 }
-                onResponses(requests.stream().map(PartitionRequest::extent).toList(), responses);
+                onVotes(requests.stream().map(PartitionRequest::extent).toList(), responses);
             });
         }
 
@@ -156,8 +187,7 @@ final class TransactionCoordinator {
                     || !canAttributeRefusals(context)) {
                 return vote;
             }
-            int mutationIndex =
-                    listWritesBefore(extent).stream().mapToInt(List::size).sum();
+            int mutationIndex = countMutations(listWritesBefore(extent));
             return new PrepareResult(
                     vote.lastVersion(), new PrepareResult.Failure(mutationIndex, failure.code(), failure.message()));
         }
@@ -187,7 +217,7 @@ final class TransactionCoordinator {
                             : List.of());
         }
 
-        private void onResponses(List<Extent> extents, List<Response> responses) {
+        private void onVotes(List<Extent> extents, List<Response> responses) {
             PrepareResult prepareResult = new PrepareResult(0, null);
             boolean isComplete = true;
             long timeoutNanos = EVALUATION_TIMEOUT_NANOS;
@@ -201,32 +231,90 @@ final class TransactionCoordinator {
                     prepareResult =
                             prepareResult.combine(attributeRefusal(createAbortVote(refusal), extents.get(index)));
                 } else if (response instanceof Response.ErrorResponse errorResponse) {
-                    prepareResult = prepareResult.combine(createAbortVote(errorResponse));
+                    prepareResult =
+                            prepareResult.combine(attributeRefusal(createAbortVote(errorResponse), extents.get(index)));
                     isComplete = false;
                     timeoutNanos = PREPARE_TIMEOUT_NANOS;
-                } else if (!transaction.isDecided()) {
-                    prepareResult =
-                            prepareResult.combine(createAbortVote("a participant has not finished evaluating it"));
+                } else {
+                    prepareResult = prepareResult.combine(attributeRefusal(
+                            createAbortVote("a participant has not finished evaluating it"), extents.get(index)));
                     isComplete = false;
                 }
             }
-            boolean isTimedOut = !transaction.isDecided() && context.getNanos() - startNanos >= timeoutNanos;
+            PrepareResult votes = prepareResult;
+            continuePhase(isComplete || hasElapsed(timeoutNanos), () -> proposeDecision(votes));
+        }
+
+        /** A commit stays open until each participant has it, because the prepare of a later transaction would abort it there. */
+        private void onFinishResponses(List<PartitionRequest> requests, List<Response> responses) {
+            List<PartitionRequest.FinishParticipant> unanswered = IntStream.range(0, requests.size())
+                    .filter(index -> responses.get(index) instanceof Response.ErrorResponse)
+                    .mapToObj(index -> (PartitionRequest.FinishParticipant) requests.get(index))
+                    .toList();
+            boolean canOmitAborts = RecoveryCommands.isEnabled(context) && hasElapsed(ABORT_TIMEOUT_NANOS);
+            continuePhase(
+                    unanswered.stream()
+                            .allMatch(
+                                    finish -> canOmitAborts && finish.decision().committedCount() == 0),
+                    () -> {
+                        unanswered.forEach(abort -> pendingAborts.addAbort(replica, abort));
+                        proposeCommand(new Command.ForgetTransaction(transaction.id()));
+                    });
+        }
+
+        /** Runs {@code proposal} if {@code isComplete}, and otherwise calls the participants again. */
+        private void continuePhase(boolean isComplete, Runnable proposal) {
             if (!replica.getRaft().isLeader() || isSuperseded()) {
                 endPhase();
-            } else if (!(isComplete || isTimedOut) || !replica.getRaft().canPropose()) {
-                context.scheduler().schedule(RETRY_NANOS, this::callParticipants);
-            } else if (transaction.isDecided()) {
-                proposeCommand(new Command.ForgetTransaction(transaction.id()));
+            } else if (isComplete && replica.getRaft().canPropose()) {
+                proposal.run();
             } else {
-                context.counters()
-                        .add(Counter.CROSS_ARC_WRITES, transaction.writes().size());
-                context.counters().increment(Counter.CROSS_ARC_TRANSACTIONS);
-                proposeCommand(new Command.DecideTransaction(
-                        transaction.id(),
-                        context.scheduler().getWallClockMillis(),
-                        prepareResult,
-                        /* isRetryable= */ false));
+                context.scheduler().schedule(RETRY_NANOS, this::callParticipants);
             }
+        }
+
+        private void proposeDecision(PrepareResult votes) {
+            int unexpiredCount = countUnexpiredWrites();
+            PrepareResult prepareResult = unexpiredCount < transaction.writes().size()
+                    ? votes.combine(createExpiryVote(unexpiredCount))
+                    : votes;
+            context.counters()
+                    .add(Counter.CROSS_ARC_WRITES, transaction.writes().size());
+            context.counters().increment(Counter.CROSS_ARC_TRANSACTIONS);
+            proposeCommand(new Command.DecideTransaction(
+                    transaction.id(),
+                    context.scheduler().getWallClockMillis(),
+                    prepareResult,
+                    unexpiredCount == 0 && canAbortWithoutResult()));
+        }
+
+        private PrepareResult createExpiryVote(int writeIndex) {
+            return new PrepareResult(
+                    0,
+                    new PrepareResult.Failure(
+                            countMutations(transaction.getMutations().subList(0, writeIndex)),
+                            ErrorCode.UNAVAILABLE,
+                            "the deadline of the write passed before its partitions had voted"));
+        }
+
+        private boolean hasElapsed(long durationNanos) {
+            return context.getNanos() - startNanos >= durationNanos;
+        }
+
+        /** Returns the number of writes before the first whose call may have ended. Checks overwrite nothing, and so never expire. */
+        private int countUnexpiredWrites() {
+            Map<RequestId, BooleanSupplier> expiryChecks =
+                    expiryChecksByArcId.getOrDefault(replica.getArcId(), Map.of());
+            return (int) transaction.writes().stream()
+                    .takeWhile(write -> !expiryChecks
+                                    .getOrDefault(write.id(), this::canAbortWithoutResult)
+                                    .getAsBoolean()
+                            || write.mutations().stream().allMatch(mutation -> mutation.kind() == Mutation.Kind.CHECK))
+                    .count();
+        }
+
+        private boolean canAbortWithoutResult() {
+            return context.topology().getVersion().enabled() >= RETRYABLE_ABORT_FORMAT_VERSION;
         }
 
         /** A new leader can start a phase before it has applied the entries in which its predecessor completed it. */
@@ -245,6 +333,10 @@ final class TransactionCoordinator {
             activeArcIds.remove(replica.getArcId());
             onArcChanged(replica.getArcId());
         }
+    }
+
+    private static int countMutations(List<List<Mutation>> writes) {
+        return writes.stream().mapToInt(List::size).sum();
     }
 
     private static PrepareResult createAbortVote(Response.ErrorResponse refusal) {

@@ -6,12 +6,14 @@ import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Proposes the cross-arc writes that wait on a coordinator arc as one transaction, oldest first. A root runs one transaction
@@ -29,14 +31,15 @@ final class TransactionGroups {
 
     private final Scheduler scheduler;
     private final TopologyCache topology;
+    private final TransactionService transactions;
     private final Map<ArcReplica, Group> groups = new HashMap<>();
 
     /** A write that is ready to be proposed. Exactly one of its two callbacks runs. */
     interface Candidate {
         Request.Write getWrite();
 
-        /** A retry keeps this, so later calls cannot starve a write whose attempts time out in the queue. */
-        long getCallStartNanos();
+        /** A retry keeps the start of its call, so later calls cannot starve a write whose attempts time out in the queue. */
+        Arrival getArrival();
 
         /** Returns how often the write has been proposed without a result. */
         int getProposalCount();
@@ -52,9 +55,10 @@ final class TransactionGroups {
         boolean isProposed;
     }
 
-    TransactionGroups(Scheduler scheduler, TopologyCache topology) {
+    TransactionGroups(Scheduler scheduler, TopologyCache topology, TransactionService transactions) {
         this.scheduler = scheduler;
         this.topology = topology;
+        this.transactions = transactions;
     }
 
     /** Returns whether a group is in the log but not applied. No candidate may be added until it is. */
@@ -79,7 +83,8 @@ final class TransactionGroups {
     private void proposeGroup(ArcReplica replica, Group group) {
         List<Candidate> candidates = group.candidates;
         long nowNanos = scheduler.getNanos();
-        candidates.sort(Comparator.comparingLong(candidate -> candidate.getCallStartNanos() - nowNanos));
+        candidates.sort(
+                Comparator.comparingLong(candidate -> candidate.getArrival().getCallStartNanos() - nowNanos));
         List<Candidate> members = candidates.subList(0, replica.getRaft().canPropose() ? countMembers(candidates) : 0);
         if (members.isEmpty()) {
             groups.remove(replica);
@@ -87,6 +92,9 @@ final class TransactionGroups {
             group.isProposed = true;
             List<Request.Write> writes =
                     members.stream().map(Candidate::getWrite).toList();
+            Map<RequestId, BooleanSupplier> expiryChecks = new HashMap<>();
+            members.forEach(member -> expiryChecks.put(member.getWrite().id(), member.getArrival()::isExpired));
+            transactions.setExpiryChecks(replica.getArcId(), expiryChecks);
             Command begin = new Command.BeginTransaction(scheduler.getWallClockMillis(), writes, limitsFenceToExtent());
             replica.propose(writes.getFirst().root().getRootHash(), begin, outcome -> {
                 groups.remove(replica);

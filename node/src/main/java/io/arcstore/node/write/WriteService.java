@@ -4,7 +4,6 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
-import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
 import io.arcstore.node.core.ByteSemaphore;
 import io.arcstore.node.core.Counter;
@@ -57,20 +56,16 @@ public final class WriteService {
     private final ErrorResponses errorResponses;
     private final TransactionGroups groups;
     private final KeyAdmission keyAdmission;
-    private final UnsealRequester unsealer;
+    private final TransactionService transactions;
     private boolean isWriteAwaitingCapacity;
 
-    /** Starts to remove the seals of the arc {@code arcId}, in which a put waits at {@code position}. */
-    public interface UnsealRequester {
-        void requestUnsealing(long arcId, Position root, Position position);
-    }
-
-    public WriteService(NodeContext context, ReplicaRegistry replicas, ArcScanner scanner, UnsealRequester unsealer) {
+    public WriteService(
+            NodeContext context, ReplicaRegistry replicas, ArcScanner scanner, TransactionService transactions) {
         this.pacer = new WritePacer(context.scheduler(), scanner);
-        this.unsealer = unsealer;
+        this.transactions = transactions;
         this.context = context;
         this.replicas = replicas;
-        this.groups = new TransactionGroups(context.scheduler(), context.topology());
+        this.groups = new TransactionGroups(context.scheduler(), context.topology(), transactions);
         this.errorResponses = new ErrorResponses(context, replicas);
         this.keyAdmission = new KeyAdmission(context, replicas);
     }
@@ -304,8 +299,8 @@ public final class WriteService {
         }
 
         @Override
-        public long getCallStartNanos() {
-            return arrival.getCallStartNanos();
+        public Arrival getArrival() {
+            return arrival;
         }
 
         @Override
@@ -356,7 +351,7 @@ public final class WriteService {
                         ErrorCode.UNAVAILABLE,
                         "arc " + write.arcId() + " waits for the first partition of its root to remove a seal");
             } else {
-                unsealer.requestUnsealing(
+                transactions.requestUnsealing(
                         write.arcId(), write.root(), Objects.requireNonNull(machine.findSealedPut(write)));
                 replica.await(
                         () -> machine.findSealedPut(write) == null,
@@ -382,7 +377,11 @@ public final class WriteService {
                     || machine.isBlocked(write)
                     || write.arcEpoch() > arc.getEpoch()
                     || (isFencePending && arc.fence().isClosed())
-                    || (write.isCrossArc() && (isFencePending || isSplitPending || groups.isProposing(replica)));
+                    || (write.isCrossArc()
+                            && (isFencePending
+                                    || isSplitPending
+                                    || groups.isProposing(replica)
+                                    || transactions.hasUnavailableParticipant(write)));
         }
 
         private boolean isFenced(ArcStateMachine machine) {

@@ -4,6 +4,8 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.BackupRequest;
+import io.arcstore.protocol.Response;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
@@ -59,6 +61,27 @@ class LoggedOutcomeTest extends OutcomeScenario {
         if (disturbance == Disturbance.DRAIN) {
             operator.awaitResume();
         }
+    }
+
+    @Test
+    void backupCapturesAConditionalWriteOnlyWhenItsOutcomeIsLogged() {
+        MessageHold outcomes = holdMessages(OutcomeScenario::hasOutcomes);
+        MessageHold entries = holdEntries();
+        client.put(BILLING, OLD_VALUE);
+        awaitHeldMessage(entries);
+        write(Mutation.put(PROFILE, NEW_VALUE).withIfAbsent());
+        cluster.runFor(10 * MILLISECOND);
+        entries.release();
+        awaitHeldMessage(outcomes);
+
+        Reply<Response> capture = operator.callNode(
+                "n1",
+                new BackupRequest.CaptureArc(ARC_ID, inspector.getArc(ROOT).extent(), 1, 0, /* isRetained= */ true));
+        cluster.runFor(50 * MILLISECOND);
+        assertThat(capture.isDone()).isFalse();
+
+        outcomes.release();
+        assertThat(capture.awaitValue()).isInstanceOf(Response.PartitionResult.class);
     }
 
     @Test

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.protocol.PeerMessage;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,7 +113,6 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("batch on available partitions.*(UNAVAILABLE|OUTCOME_UNKNOWN)")
     void abortedBatchOnAnUnavailablePartitionBlocksNoOtherBatch() {
         abortBatchOnUnavailablePartition(0);
 
@@ -120,7 +122,6 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("put to another root.*(OVERLOADED|OUTCOME_UNKNOWN)")
     void abortedBatchOnAnUnavailablePartitionBlocksNoLargePutToAnotherRoot() {
         String otherRoot = Stream.iterate(2, id -> id + 1)
                 .map(id -> "users/" + id)
@@ -135,6 +136,77 @@ class RefusingParticipantTest extends Scenario {
 
         assertThat(awaitErrorCode(client.put(otherRoot, NEW_VALUE)))
                 .as("put to another root")
+                .isNull();
+    }
+
+    @Test
+    void unavailableParticipantAbortsOnlyTheBatchesOfAGroupThatIncludeIt() {
+        isolateNodes("n4");
+        isolateNodes("n5");
+        client.setTimeout(10 * SECOND);
+
+        assertThat(writeAsGroup(List.of(
+                        createPuts(createValue(1), BILLING, ORDERS),
+                        createPuts(createValue(2), ORDERS, PROFILE),
+                        createPuts(createValue(3), BILLING, ORDERS))))
+                .map(Objects::isNull)
+                .containsExactly(true, false, true);
+    }
+
+    @Test
+    void repeatedBatchesOnAnUnavailablePartitionDelayNoOtherBatch() {
+        abortBatchOnUnavailablePartition(0);
+        cluster.runFor(3 * SECOND);
+        List<Reply<Long>> waitingBatches = IntStream.range(0, 4)
+                .mapToObj(index -> client.write(createPuts(createValue(index), ORDERS, PROFILE)))
+                .toList();
+        cluster.runFor(100 * MILLISECOND);
+        client.setTimeout(SECOND);
+
+        assertThat(awaitErrorCode(client.write(createPuts(createValue(4), BILLING, ORDERS))))
+                .isNull();
+
+        healCluster();
+        assertThat(waitingBatches).map(Scenario::awaitErrorCode).containsOnlyNulls();
+    }
+
+    @Test
+    void preparedParticipantThatMissedTheAbortIsUnlockedAfterARestartOfTheCoordinator() {
+        MessageHold finishes = holdMessages(envelope -> !OTHER_NODES.contains(envelope.receiverId())
+                && envelope.message() instanceof PeerMessage.Call call
+                && call.request() instanceof PartitionRequest.FinishParticipant finish
+                && finish.decision().committedCount() == 0);
+        abortBatchOnUnavailablePartition(0);
+        awaitHeldMessage(finishes);
+        isolateNodes("n7", "n8", "n9");
+        cluster.runFor(3 * SECOND);
+        assertThat(inspector
+                        .findReplica("n1", ARC_ID)
+                        .findMachine()
+                        .getTransactions()
+                        .isOpen())
+                .isFalse();
+
+        // The restart also drops the held messages.
+        restartNodes(cluster.getNodeIds(), finishes::release);
+        healCluster();
+
+        assertThat(client.awaitJson(ORDERS)).isEqualTo(OLD_VALUE);
+    }
+
+    @Test
+    @ExpectedFailure("batch on available partitions.*(UNAVAILABLE|OUTCOME_UNKNOWN)")
+    void committedBatchOnAnUnavailablePartitionBlocksNoOtherBatch() {
+        MessageHold finishes = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
+                && hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        client.setTimeout(10 * SECOND);
+        client.write(createPuts(NEW_VALUE, BILLING, PROFILE)).awaitValue();
+        awaitHeldMessage(finishes);
+        isolateNodes("n4");
+        isolateNodes("n5");
+
+        assertThat(awaitErrorCode(client.write(createPuts(createValue(1), BILLING, ORDERS))))
+                .as("batch on available partitions")
                 .isNull();
     }
 
