@@ -183,7 +183,7 @@ final class DrainProtocol {
                 if (draft.isFull()) {
                     break;
                 }
-                draft.requestFence(row.arc().id(), !row.desiredFence().isClosed());
+                draft.requestFence(row.arc().id(), !row.getTargetFence().isClosed());
             }
         }
         return isAnyNeeded;
@@ -243,7 +243,7 @@ final class DrainProtocol {
         List<Long> pendingArcIds = new ArrayList<>();
         for (Placement row : topology.getPlacements()) {
             boolean needsOperation = latest.needsFenceChange(row);
-            fencedArcCount += row.desiredFence().isClosed() != needsOperation ? 1 : 0;
+            fencedArcCount += row.getTargetFence().isClosed() != needsOperation ? 1 : 0;
             if (needsOperation || isPending.test(row)) {
                 pendingArcIds.add(row.arc().id());
             }

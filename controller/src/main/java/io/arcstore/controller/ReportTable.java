@@ -1,5 +1,6 @@
 package io.arcstore.controller;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
@@ -30,6 +31,7 @@ final class ReportTable {
     private final Map<String, NodeEntry> nodes = new HashMap<>();
     private final Map<Long, ArcEntry> arcs = new HashMap<>();
     private final Map<Long, ReplicaStatus> unfoldedDescriptors = new TreeMap<>();
+    private final UnplacedArcs unplacedArcs = new UnplacedArcs();
 
     ReportTable(ControllerHost host) {
         this.host = host;
@@ -43,6 +45,10 @@ final class ReportTable {
             long arcId = replica.arc().id();
             // A child arc can report before its parent has reported the split. It reports again.
             Placement row = host.getTopology().findPlacement(arcId);
+            if (row == null) {
+                unplacedArcs.addArc(replica.arc());
+                replica.lastSplitChildren().forEach(unplacedArcs::addArc);
+            }
             if (row == null || replica.arc().revision() < row.arc().revision()) {
                 continue;
             }
@@ -61,12 +67,17 @@ final class ReportTable {
     /** Folds the descriptors that are newer than their rows. They stay here until an epoch with them has committed. */
     void foldDescriptors(TopologyDraft draft) {
         Topology topology = draft.getBase();
+        unplacedArcs.removePlaced(topology);
         Iterator<ReplicaStatus> replicas = unfoldedDescriptors.values().iterator();
         while (replicas.hasNext() && !draft.isFull()) {
             ReplicaStatus replica = replicas.next();
             if (replica.arc().revision()
                     > topology.getPlacement(replica.arc().id()).arc().revision()) {
-                draft.foldDescriptor(replica.arc(), replica.lastSplitChildren());
+                List<Arc> childArcs =
+                        findChildArcs(topology.getPlacement(replica.arc().id()), replica);
+                if (childArcs != null) {
+                    draft.foldDescriptor(replica.arc(), childArcs);
+                }
             } else {
                 replicas.remove();
             }
@@ -143,6 +154,17 @@ final class ReportTable {
     /** Forgets when the members were heard, after this process has itself been paused and could not hear them. */
     void resetSilence() {
         nodes.clear();
+    }
+
+    /** Returns the arcs that were split from {@code row}, or null if those of a lost epoch have not all reported. */
+    private @Nullable List<Arc> findChildArcs(Placement row, ReplicaStatus replica) {
+        long splitEpoch = replica.arc().splitEpoch();
+        if (splitEpoch
+                <= (row.split() == null ? row.arc().splitEpoch() : row.split().epoch())) {
+            return replica.lastSplitChildren();
+        }
+        replica.lastSplitChildren().forEach(unplacedArcs::addArc);
+        return unplacedArcs.findDescendants(row.arc().extent(), replica.arc().extent());
     }
 
     private NodeEntry getNodeEntry(String nodeId) {

@@ -8,6 +8,7 @@ import io.arcstore.model.ClusterState;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Fence;
+import io.arcstore.model.History;
 import io.arcstore.model.Member;
 import io.arcstore.model.Move;
 import io.arcstore.model.Placement;
@@ -159,7 +160,7 @@ final class TopologyDraft {
 
     /** Returns whether the drain state asks for the opposite of the fence that {@code row} has requested. */
     boolean needsFenceChange(Placement row) {
-        return row.desiredFence().isClosed()
+        return row.getTargetFence().isClosed()
                 ? drainedNodeIds.isEmpty()
                 : !drainedNodeIds.isEmpty() && requiresFence(row.arc().id(), row.getInvolvedNodes());
     }
@@ -176,17 +177,21 @@ final class TopologyDraft {
         Move move = row.move() != null && row.move().epoch() > arc.moveEpoch() ? row.move() : null;
         Split split = row.split() != null && row.split().epoch() > arc.splitEpoch() ? row.split() : null;
         putRow(new Placement(getEpoch(), arc, row.preferredLeader(), row.desiredFence(), move, split));
+        // The reported fence can come from an epoch that the controller has lost.
+        boolean isClosed = row.getTargetFence().isClosed();
+        requestFence(arc.id(), isClosed);
         if (arc.splitEpoch() > row.arc().splitEpoch()) {
             for (Arc childArc : childArcs) {
                 putRow(new Placement(getEpoch(), childArc, row.preferredLeader(), row.desiredFence(), null, null));
+                requestFence(childArc.id(), isClosed);
             }
         }
     }
 
     void requestFence(long arcId, boolean isClosed) {
         Placement row = getRow(arcId);
-        if (row.desiredFence().isClosed() != isClosed) {
-            Fence fence = new Fence(getEpoch(), isClosed);
+        if (row.getTargetFence().isClosed() != isClosed) {
+            Fence fence = new Fence(Math.max(getEpoch(), row.getTargetFence().epoch() + 1), isClosed);
             putRow(new Placement(getEpoch(), row.arc(), row.preferredLeader(), fence, row.move(), row.split()));
         }
     }
@@ -203,7 +208,7 @@ final class TopologyDraft {
         List<String> gainedNodes = targetOwners.stream()
                 .filter(nodeId -> !row.getInvolvedNodes().contains(nodeId))
                 .toList();
-        if (requiresFence(arcId, gainedNodes) && (!row.desiredFence().isClosed() || row.isFencePending())) {
+        if (requiresFence(arcId, gainedNodes) && (!row.getTargetFence().isClosed() || row.isFencePending())) {
             requestFence(arcId, true);
             return false;
         }
@@ -244,7 +249,8 @@ final class TopologyDraft {
 
     /** An id that a completed split reserved but did not use never named an arc, so it may be reserved again. */
     private long findNextArcId() {
-        long arcId = 1;
+        History.Recovery override = base.getCluster().findLastOverride();
+        long arcId = override == null ? 1 : override.getFirstUnusedNumber();
         for (Placement row : base.getPlacements()) {
             arcId = Math.max(arcId, row.arc().id() + 1);
             if (row.split() != null) {

@@ -8,7 +8,6 @@ import io.arcstore.model.Fence;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse.Blocker;
 import io.arcstore.protocol.ControllerResponse.DrainReport;
@@ -238,7 +237,6 @@ class DrainTest {
 
     /** After a recovery of the controller, an arc can hold a fence of an epoch that the topology has lost. */
     @Test
-    @ExpectedFailure("the fence is closed after the resume")
     void resumeOpensTheFenceOfADrainThatTheControllerHasLost() {
         long lostEpoch = cluster.getTopology().getEpoch() + 1;
         FakeArc arc = cluster.arcs.get(1L);

@@ -79,7 +79,7 @@ final class FakeArc {
                 .toList();
     }
 
-    private List<FakeArc> split(Split.RangeSplit split) {
+    List<FakeArc> split(Split.RangeSplit split) {
         List<Position> bounds = new ArrayList<>(split.boundaries());
         bounds.addFirst(descriptor.extent().interval().start());
         bounds.addLast(descriptor.extent().interval().end());

@@ -51,9 +51,20 @@ public record ClusterState(
         return version == null ? ClusterVersion.INITIAL : version;
     }
 
+    /** Returns the last recovery that an operator has forced, or null. */
+    public History.@Nullable Recovery findLastOverride() {
+        for (int index = recoveries.size() - 1; index >= 0; index--) {
+            if (recoveries.get(index).isForced()) {
+                return recoveries.get(index);
+            }
+        }
+        return null;
+    }
+
+    /** An override skips the epochs that it may have lost, since arcs, clients and delayed requests can still hold those. */
     public ClusterState withRecovery(History.Recovery recovery) {
         return new ClusterState(
-                recovery.epoch(),
+                recovery.isForced() ? recovery.getFirstUnusedNumber() : recovery.epoch(),
                 settings,
                 members,
                 removedNodeIds,

@@ -20,7 +20,18 @@ public record History(long epoch, List<Recovery> recoveries) {
      * @param timeMillis only breaks ties between forks
      * @param isForced whether an operator has declared this history the valid one
      */
-    public record Recovery(long epoch, long id, long term, long timeMillis, boolean isForced) {}
+    public record Recovery(long epoch, long id, long term, long timeMillis, boolean isForced) {
+        /** Exceeds the number of epochs or arcs that a controller can lose between two overrides. */
+        private static final long MIN_NUMBER_GAP = 1_000_000;
+
+        /**
+         * Returns the first epoch and the first arc id after this override. {@code timeMillis} separates them from those of an
+         * override that was itself lost.
+         */
+        public long getFirstUnusedNumber() {
+            return Math.max(epoch + MIN_NUMBER_GAP, timeMillis);
+        }
+    }
 
     private static final Recovery NEVER = new Recovery(Long.MAX_VALUE, NO_RECOVERY, 0, 0, false);
     private static final Comparator<Recovery> FIRST_RECOVERY_ORDER = Comparator.comparingLong(Recovery::epoch)

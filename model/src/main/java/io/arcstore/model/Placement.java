@@ -27,6 +27,11 @@ public record Placement(
         return desiredFence.epoch() > applied.fence().epoch();
     }
 
+    /** Returns the fence after the pending one, if there is one. */
+    public Fence getTargetFence() {
+        return isFencePending() ? desiredFence : arc.fence();
+    }
+
     /** Returns whether a move or a split is pending. */
     public boolean isChanging() {
         return move != null || split != null;

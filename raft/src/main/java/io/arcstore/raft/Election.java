@@ -44,9 +44,6 @@ final class Election {
     /** The latest log end among the candidates that this replica has refused while it had no state. */
     private @Nullable LogPosition bestRefusedEnd;
 
-    /** The {@link RaftHost#getOverrideEpoch} when this replica was opened or last had a leader. */
-    private long knownOverrideEpoch;
-
     private static final class Round {
         final VoteRequest request;
         final boolean hasTermGap;
@@ -62,7 +59,6 @@ final class Election {
     Election(RaftNode replica) {
         this.replica = replica;
         this.host = replica.host;
-        this.knownOverrideEpoch = host.getOverrideEpoch();
     }
 
     boolean tick() {
@@ -116,7 +112,6 @@ final class Election {
     }
 
     void onLeaderFound() {
-        knownOverrideEpoch = host.getOverrideEpoch();
         bestRefusedEnd = null;
         isBlockedByOldCopies = false;
         isBlockedByLogLoss = false;
@@ -290,14 +285,10 @@ final class Election {
         }
     }
 
-    /**
-     * After a reboot an old disk votes as a whole log, so any override counts. The controller can record one before it reaches this
-     * node, and an election can outlast it.
-     */
+    /** After a reboot an old disk votes as a whole log, so any override counts. */
     private boolean mayLackCommits(VoteTracker votes, Membership electorate) {
         return !votes.coversEveryCommit(electorate)
                 || host.isRollbackAccepted()
-                || host.getOverrideEpoch() != knownOverrideEpoch
                 || !electorate.equals(replica.getMembership())
                 || replica.log.getLastTerm() == RaftLog.RECREATED_TERM;
     }

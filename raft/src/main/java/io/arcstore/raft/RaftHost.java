@@ -74,7 +74,4 @@ public interface RaftHost {
 
     /** Returns whether an operator has allowed a recovery from logs that are all {@linkplain RaftLog#isOldCopy old copies}. */
     boolean isRollbackAccepted();
-
-    /** Returns the last epoch known here that records an operator's override of the evidence of old disks, or 0. */
-    long getOverrideEpoch();
 }

@@ -121,11 +121,6 @@ final class ScriptedNode implements RaftHost {
     }
 
     @Override
-    public long getOverrideEpoch() {
-        return 0;
-    }
-
-    @Override
     public boolean isRollbackAccepted() {
         return false;
     }

@@ -6,6 +6,7 @@ import io.arcstore.client.NodeReport;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
@@ -16,8 +17,13 @@ import io.arcstore.server.gateway.json.StatusSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -79,8 +85,12 @@ public final class RecoverCommand extends AdminCommand {
         if (acceptsLogLoss && !findLeaderlessArcIds(status).contains(Arc.CONTROLLER_ID)) {
             requireFinalizedIfPossible(status);
         }
+        waitForLatestEpoch(client, status);
         sendOverride(client, reachableNodeIds, new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss));
         waitForLeaders(client);
+        if (!acceptsLogLoss || !lostNodeIds.isEmpty()) {
+            waitForRecordedOverride(client, status.topology().getCluster().findLastOverride());
+        }
         SavedFileReport saved = SavedFileReport.collectFiles(client);
         output.printResult(
                 json -> saved.addFields(json)
@@ -152,25 +162,70 @@ public final class RecoverCommand extends AdminCommand {
     }
 
     private static void waitForLeaders(ArcstoreClient client) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
-        while (true) {
-            ClusterStatus status = client.getStatus();
+        pollStatus(client, status -> {
             List<Long> arcIds =
                     StatusSummary.compute(status).stalenessEvidence().isEmpty()
                             ? findLeaderlessArcIds(status)
                             : List.of(Arc.CONTROLLER_ID);
-            if (arcIds.isEmpty()) {
+            return arcIds.stream()
+                    .findFirst()
+                    .map(arcId -> arcIds.size() + " arcs, such as arc " + arcId + ", have no leader after "
+                            + RECOVERY_TIMEOUT.toSeconds() + " s; 'arcstore status' says whom they wait for."
+                            + " If they have lost log entries, or if no owner has a copy, add --accept-log-loss");
+        });
+    }
+
+    /** Only the record in the topology survives a restart, and makes every arc skip its lost versions. */
+    private static void waitForRecordedOverride(ArcstoreClient client, History.@Nullable Recovery previous)
+            throws InterruptedException {
+        pollStatus(client, status -> {
+            History.Recovery override = status.topology().getCluster().findLastOverride();
+            return streamStatuses(status)
+                    .filter(node -> override == null
+                            || override.equals(previous)
+                            || node.epoch() < override.getFirstUnusedNumber())
+                    .findFirst()
+                    .map(node -> "the topology of node " + node.nodeId()
+                            + " does not record the override; repeat the command");
+        });
+    }
+
+    /** An override would discard the later epochs of a surviving node, such as the revocation of a token, and its stores with them. */
+    private static void waitForLatestEpoch(ArcstoreClient client, ClusterStatus initial) throws InterruptedException {
+        long latestEpoch = streamStatuses(initial)
+                .mapToLong(Response.NodeStatus::epoch)
+                .max()
+                .orElse(0);
+        pollStatus(client, status -> {
+            List<String> ownerIds =
+                    status.topology().getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes();
+            return streamStatuses(status)
+                    .filter(node -> ownerIds.contains(node.nodeId()) && node.epoch() < latestEpoch)
+                    .findFirst()
+                    .map(node ->
+                            "node " + node.nodeId() + " has epoch " + node.epoch() + ", and has not received epoch "
+                                    + latestEpoch + " from the other nodes; check the connections between them");
+        });
+    }
+
+    /** Returns once {@code problemFinder} finds nothing, or throws UNAVAILABLE with its result after the timeout. */
+    private static void pollStatus(ArcstoreClient client, Function<ClusterStatus, Optional<String>> problemFinder)
+            throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+        while (true) {
+            Optional<String> problem = problemFinder.apply(client.getStatus());
+            if (problem.isEmpty()) {
                 return;
             }
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new ArcstoreException(
-                        ErrorCode.UNAVAILABLE,
-                        arcIds.size() + " arcs, such as arc " + arcIds.getFirst() + ", have no leader after "
-                                + RECOVERY_TIMEOUT.toSeconds() + " s; 'arcstore status' says whom they wait for."
-                                + " If they have lost log entries, or if no owner has a copy, add --accept-log-loss");
+                throw new ArcstoreException(ErrorCode.UNAVAILABLE, problem.get());
             }
             Thread.sleep(POLL_INTERVAL);
         }
+    }
+
+    private static Stream<Response.NodeStatus> streamStatuses(ClusterStatus status) {
+        return status.nodes().stream().map(NodeReport::status).filter(Objects::nonNull);
     }
 
     private static List<Long> findLeaderlessArcIds(ClusterStatus status) {

@@ -1,7 +1,6 @@
 package io.arcstore.node.replica;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.core.Counter;
@@ -139,7 +138,7 @@ final class ArcRaftHost implements RaftHost {
         // The version of the controller is the epoch, and ControllerStore records its recoveries.
         return replica.getArcId() == Arc.CONTROLLER_ID
                 ? null
-                : Command.CODEC.encode(RecoveryCommands.createSupported(replica, context));
+                : Command.CODEC.encode(replica.getRecoveryCommands().createSupported(/* keepsTransaction= */ false));
     }
 
     @Override
@@ -150,20 +149,6 @@ final class ArcRaftHost implements RaftHost {
     @Override
     public boolean isLogLossAccepted() {
         return replicas.isLogLossAccepted();
-    }
-
-    @Override
-    public long getOverrideEpoch() {
-        Topology topology = context.topology().find();
-        if (topology == null) {
-            return 0;
-        }
-        for (History.Recovery recovery : topology.getCluster().recoveries().reversed()) {
-            if (recovery.isForced()) {
-                return recovery.epoch();
-            }
-        }
-        return 0;
     }
 
     @Override

@@ -67,6 +67,7 @@ public final class ArcReplica {
     private final Waiters outcomeWaiters = new Waiters();
 
     private final OutcomeProposer outcomeProposer;
+    private final RecoveryCommands recoveryCommands;
     private @Nullable ArcStateMachine machine;
     private @Nullable Applier applier;
     private @Nullable Placement placement;
@@ -100,6 +101,7 @@ public final class ArcReplica {
                 durable.getLog(),
                 new ArcRaftHost(this, replicas, context));
         this.outcomeProposer = new OutcomeProposer(this, context);
+        this.recoveryCommands = new RecoveryCommands(this, context);
         this.machine = machine;
         this.applier = machine == null ? null : createApplier(machine);
     }
@@ -119,6 +121,10 @@ public final class ArcReplica {
 
     public @Nullable Placement findPlacement() {
         return placement;
+    }
+
+    public RecoveryCommands getRecoveryCommands() {
+        return recoveryCommands;
     }
 
     public boolean isClosed() {
@@ -202,6 +208,7 @@ public final class ArcReplica {
             return;
         }
         trackLeadership();
+        recoveryCommands.proposeAfterOverride();
         proposals.add(raft.propose(rootHash, command), raft.getTerm(), decoded, callback);
         markDirty();
     }
@@ -405,6 +412,7 @@ public final class ArcReplica {
         }
         // A salvage also saves the entries that a frozen replica applies, so they are not compacted.
         if (machine != null && !isInSalvage()) {
+            recoveryCommands.proposeAfterOverride();
             outcomeProposer.proposeOutcomes(machine.getOutcomes());
             proposePlacementOperation(machine);
             raft.compactLog(machine.getAppliedIndex(), false);
@@ -532,7 +540,7 @@ public final class ArcReplica {
             isPlacementOperationProposed = true;
             propose(
                     Entry.ALL_KEYS,
-                    RecoveryCommands.createSupported(this, context),
+                    recoveryCommands.createSupported(/* keepsTransaction= */ false),
                     _ -> isPlacementOperationProposed = false);
         } else if (placement.isFencePending(current.getArc())) {
             isPlacementOperationProposed = true;

@@ -3,6 +3,7 @@ package io.arcstore.node.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.History;
 import io.arcstore.model.format.OptionalField;
 import io.arcstore.model.format.Since;
 import io.arcstore.raft.Membership;
@@ -24,7 +25,8 @@ public record ArcState(
         Transactions transactions,
         @OptionalField(1) @Since(5) OutcomeTracker.@Nullable State outcomes,
         @OptionalField(7) @Since(6) List<Long> keyTickIndexes,
-        @OptionalField(13) @Since(6) long pendingVersionGap) {
+        @OptionalField(13) @Since(6) long pendingVersionGap,
+        @OptionalField(21) @Since(6) long overrideId) {
     /** Versions below twice this take 6 bytes in a compressed value. */
     private static final long MIN_INITIAL_VERSION = 1L << 41;
 
@@ -57,7 +59,8 @@ public record ArcState(
                 Transactions.NONE,
                 arc.id() == Arc.CONTROLLER_ID ? null : OutcomeTracker.State.INITIAL,
                 List.of(),
-                0);
+                0,
+                History.NO_RECOVERY);
     }
 
     /** Returns the first states of the child arcs if the last applied entry has split the arc, or else none. */
@@ -76,7 +79,8 @@ public record ArcState(
                         transactions,
                         outcomes == null ? null : outcomes.createChildState(inheritsOutcomes),
                         keyTickIndexes,
-                        pendingVersionGap))
+                        pendingVersionGap,
+                        overrideId))
                 .toList();
     }
 }

@@ -59,6 +59,8 @@ public final class ArcStateMachine {
 
     /** The versions to skip when the fence opens, since none may change behind it. */
     private long pendingVersionGap;
+
+    private long overrideId;
     /** Counts the applied changes of the descriptor and the membership, after which a read must be confirmed again. */
     private long changeCount;
 
@@ -84,6 +86,7 @@ public final class ArcStateMachine {
         this.appliedTerm = state.appliedTerm();
         this.lastVersion = state.lastVersion();
         this.pendingVersionGap = state.pendingVersionGap();
+        this.overrideId = state.overrideId();
         this.outcomes = new OutcomeTracker(arc.id(), state.outcomes());
         this.transactionRules = new TransactionRules(this, state.transactions());
     }
@@ -101,7 +104,8 @@ public final class ArcStateMachine {
                 getTransactions(),
                 outcomes.getState(),
                 results.getKeyClock().getTickIndexes(),
-                pendingVersionGap);
+                pendingVersionGap,
+                overrideId);
     }
 
     public Arc getArc() {
@@ -167,6 +171,11 @@ public final class ArcStateMachine {
     /** Returns what the {@link Command.RecoverArc} that was just applied has ceded to the children of a lost split, or null. */
     public @Nullable Extent findReleasedExtent() {
         return releasedExtent;
+    }
+
+    /** Returns the {@link Command.RecoverArc#overrideId} that the arc has applied last. */
+    public long getOverrideId() {
+        return overrideId;
     }
 
     public long getChangeCount() {
@@ -490,9 +499,10 @@ public final class ArcStateMachine {
         Interval released = new Interval(
                 arc.extent().interval().end(), previousExtent.interval().end());
         releasedExtent = released.isEmpty() ? null : new Extent(released, previousExtent.stripe());
+        overrideId = recovery.overrideId();
         pendingVersionGap += recovery.versionGap();
         skipPendingVersions();
-        transactionRules.recover(recovery.timeMillis(), releasedExtent != null);
+        transactionRules.recover(recovery, releasedExtent != null);
         changeCount++;
         return new Outcome.Completed();
     }

@@ -132,10 +132,19 @@ public sealed interface Command {
     /**
      * Follows a possible loss of committed entries, so that nobody trusts a number or a promise from them. It skips
      * {@code versionGap} versions, adopts {@code placedArc} if that descriptor is newer, and runs {@link TransactionRules#recover}.
+     *
+     * @param overrideId the id of the last forced recovery in the topology of the leader, or 0
+     * @param keepsTransaction whether an undecided transaction continues, because the arc may have begun it after the loss
      */
     @Tag(1310)
     @Since(6)
-    record RecoverArc(Arc placedArc, long versionGap, long timeMillis) implements Command {}
+    record RecoverArc(
+            Arc placedArc,
+            long versionGap,
+            long timeMillis,
+            @OptionalField(1) long overrideId,
+            @OptionalField(2) boolean keepsTransaction)
+            implements Command {}
 
     /** Makes the ascending {@code outcomes} of earlier entries durable; see {@link OutcomeTracker}. */
     @Tag(1301)

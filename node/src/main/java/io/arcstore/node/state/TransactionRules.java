@@ -251,17 +251,19 @@ final class TransactionRules {
      *
      * @param hasLostSplit whether a lost entry has split the arc, before which every transaction had ended
      */
-    void recover(long timeMillis, boolean hasLostSplit) {
+    void recover(Command.RecoverArc recovery, boolean hasLostSplit) {
+        long timeMillis = recovery.timeMillis();
         Coordinated open = transactions.coordinated();
-        if (open != null && !open.isDecided()) {
+        if (open != null && !open.isDecided() && (hasLostSplit || !recovery.keepsTransaction())) {
             PrepareResult.Failure failure = new PrepareResult.Failure(
                     -1,
                     ErrorCode.OUTCOME_UNKNOWN,
                     "arc " + machine.getArc().id() + " has lost the outcome of the write");
             open.writes().forEach(write -> machine.recordFailure(write.id(), timeMillis, failure));
+            open = null;
         }
         transactions = new Transactions(
-                open != null && open.isDecided() && !hasLostSplit ? open : null,
+                hasLostSplit ? null : open,
                 transactions.prepared(),
                 transactions.lastFinished(),
                 Math.max(

@@ -2,6 +2,7 @@ package io.arcstore.node.topology;
 
 import io.arcstore.controller.ControllerHost;
 import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterState;
 import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
@@ -37,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ControllerStore {
     private static final Position HEADER_POSITION = createPosition(-1);
-
-    /** Exceeds the number of epochs that a damaged log can lose. Arcs and clients may still hold those. */
-    private static final long LOST_EPOCH_GAP = 1_000_000;
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
@@ -159,23 +157,18 @@ public final class ControllerStore {
                 raftTerm,
                 context.scheduler().getWallClockMillis(),
                 guard.isOverridden());
-        long nextEpoch = recovery.epoch() + (recovery.isForced() && replicas.isLogLossAccepted() ? LOST_EPOCH_GAP : 0);
-        TopologyDelta delta = new TopologyDelta(
-                current.getClusterId(),
-                current.getEpoch(),
-                nextEpoch,
-                current.getCluster().withRecovery(recovery),
-                List.of());
+        ClusterState cluster = current.getCluster().withRecovery(recovery);
+        long nextEpoch = cluster.updatedEpoch();
+        TopologyDelta delta =
+                new TopologyDelta(current.getClusterId(), current.getEpoch(), nextEpoch, cluster, List.of());
         if (storedEpoch < nextEpoch - 1 && replica.getRaft().canPropose()) {
             replica.propose(Entry.ALL_KEYS, new Command.AdvanceVersion(Arc.CONTROLLER_EXTENT, nextEpoch - 1), _ -> {});
         }
         Topology next = current.apply(delta);
-        proposeEpoch(delta, createMutations(next, next.getDeltaSince(storedEpoch)), isCommitted -> {
-            if (isCommitted && recovery.isForced()) {
-                guard.endOverride();
-            }
-            finishLoad(load, isCommitted);
-        });
+        proposeEpoch(
+                delta,
+                createMutations(next, next.getDeltaSince(storedEpoch)),
+                isCommitted -> finishLoad(load, isCommitted));
     }
 
     /** After a failure, the next maintenance loads again. */

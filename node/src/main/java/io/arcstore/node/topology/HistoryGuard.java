@@ -103,7 +103,7 @@ public final class HistoryGuard {
         overrideEndNanos = context.getNanos() + OVERRIDE_NANOS;
     }
 
-    void endOverride() {
+    private void endOverride() {
         overrideEndNanos = context.getNanos();
     }
 
@@ -246,6 +246,7 @@ public final class HistoryGuard {
                 && own.recoveries().stream()
                         .anyMatch(recovery -> recovery.isForced() && recovery.epoch() > delta.baseEpoch());
         if (isForcedRecovery) {
+            endOverride();
             context.log().forgetLaterEpoch();
         }
         if (rivalHistory != null

@@ -148,7 +148,6 @@ class RolledBackDisksTest {
     }
 
     @Test
-    @ExpectedFailure("the version after the override")
     void overrideRaisesTheVersionsOfAnArcThatHasALeader() {
         List<Runnable> restorations = snapshotMachines();
         long lostVersion = putProfile("\"new\"");

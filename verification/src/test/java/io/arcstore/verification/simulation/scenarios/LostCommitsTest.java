@@ -104,7 +104,6 @@ class LostCommitsTest extends OutcomeScenario {
     }
 
     @Test
-    @ExpectedFailure("the version after the override")
     void overrideOnUnmarkedOldDisksSurvivesARestartBeforeTheElection() {
         long lostVersion = rollBackPutAndStartTwoOwners();
         overrideOnRunningNodes(new Request.DeclareNodesLost(List.of()));

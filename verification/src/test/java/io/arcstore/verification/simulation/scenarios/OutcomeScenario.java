@@ -60,7 +60,8 @@ abstract class OutcomeScenario extends Scenario {
                 state.transactions(),
                 /* outcomes= */ null,
                 state.keyTickIndexes(),
-                state.pendingVersionGap());
+                state.pendingVersionGap(),
+                state.overrideId());
         putMetadataOnOwners(
                 MetadataKind.ARC_STATE.createKey(ARC_ID, 0),
                 Codec.of(ArcState.class).encode(withoutOutcomes));
