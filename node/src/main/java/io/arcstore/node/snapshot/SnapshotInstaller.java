@@ -1,6 +1,7 @@
 package io.arcstore.node.snapshot;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Placement;
 import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -62,6 +63,7 @@ final class SnapshotInstaller {
     /** Returns null if {@code replica} does not need the snapshot, or cannot take it yet. */
     @Nullable
     Installation beginInstallation(ArcReplica replica, ArcStateMachine machine) {
+        narrowToPlacement(replica, machine);
         if (!canInstall(replica, machine)) {
             return null;
         }
@@ -121,6 +123,20 @@ final class SnapshotInstaller {
         }
     }
 
+    /**
+     * A leader that has lost a split covers child arcs of this node, and may need this replica to commit the entry that narrows it.
+     * A frozen replica stores that entry, and then takes a second snapshot.
+     */
+    private void narrowToPlacement(ArcReplica replica, ArcStateMachine machine) {
+        Placement placement = replica.findPlacement();
+        if (replica.findMachine() == null
+                && placement != null
+                && placement.arc().splitEpoch() > machine.getArc().splitEpoch()
+                && replicas.isOccupiedByOther(machine.getArc())) {
+            machine.freezeWithExtent(placement.arc().extent());
+        }
+    }
+
     private boolean canInstall(ArcReplica replica, ArcStateMachine machine) {
         return replica.needsSnapshot(machine.getState())
                 && !replicas.isOccupiedByOther(machine.getArc())
@@ -148,6 +164,9 @@ final class SnapshotInstaller {
             return;
         }
         installation.documents().commit();
+        if (installation.machine().getDamage().isFrozen()) {
+            installation.machine().storeFrozen(true);
+        }
         replica.storeSnapshotState(installation.machine());
         lastSteps.add(() -> {
             if (!replica.isClosed()) {

@@ -1,6 +1,7 @@
 package io.arcstore.node.snapshot;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
@@ -263,7 +264,12 @@ public final class SnapshotReceiver {
                 byteCount,
                 (readLatency.areReadsSlow() || chunk.areReadsSlow())
                         && transfers.values().stream().noneMatch(open -> open.isUrgent));
-        installation.documents().append(documents, !chunk.content().hasMore(), () -> {
+        // The installer can narrow the extent of a snapshot.
+        Interval interval = installation.machine().getArc().extent().interval();
+        List<StoredDocument> enclosed = documents.stream()
+                .filter(document -> interval.contains(document.position()))
+                .toList();
+        installation.documents().append(enclosed, !chunk.content().hasMore(), () -> {
             if (installation.documents().isOutOfSpace()) {
                 declineTransfer(transfer);
             } else if (chunk.content().hasMore()) {

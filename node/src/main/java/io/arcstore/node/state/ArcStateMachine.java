@@ -356,6 +356,12 @@ public final class ArcStateMachine {
         scheduleStore();
     }
 
+    /** Narrows the state of a snapshot that is not yet stored. Entries could then have other effects, so it freezes the replica. */
+    public void freezeWithExtent(Extent extent) {
+        arc = arc.withExtent(extent);
+        damage.setFrozen(true);
+    }
+
     /** Freezes or unfreezes the replica, also for later processes once the store is flushed. */
     public void storeFrozen(boolean isFrozen) {
         outcomes.endCatchUp();

@@ -165,7 +165,6 @@ class LostCommitsTest extends OutcomeScenario {
     }
 
     @Test
-    @ExpectedFailure("the saved values")
     void partOfABatchThatOnlyTheLogOfItsCoordinatorHoldsIsSaved() {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         loseEntries(OTHER_NODES, () -> writeBatch(1).awaitValue());
@@ -280,13 +279,8 @@ class LostCommitsTest extends OutcomeScenario {
     }
 
     @Test
-    @ExpectedFailure("the error of a read of the parent")
     void survivorThatHasMissedASplitRecoversIfTheEmptiedNodeOwnsTheMovedChild() {
-        // The bug also fails checkCluster, which ExpectedFailure does not cover, so this uses a second cluster.
-        LostCommitsTest scenario = new LostCommitsTest();
-        scenario.awaitPreferredLeaders();
-        scenario.storeDocuments();
-        scenario.assertParentRecoversAfterChildMove(List.of("n1", "n4", "n5"));
+        assertParentRecoversAfterChildMove(List.of("n1", "n4", "n5"));
     }
 
     @Test
