@@ -159,8 +159,7 @@ public final class Node implements NodeEndpoint {
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
         dictionaries = new DictionaryService(store, topology, counters, scheduler::getNanos);
         snapshotSender = new SnapshotSender(context, replicas, readLatency);
-        logRetention = new LogRetention(
-                peers, replicas, snapshotSender, options.memory().retainedLogBytes());
+        logRetention = new LogRetention(context, replicas, snapshotSender);
         resultEviction = new ResultEviction(context, replicas);
         snapshotReceiver = new SnapshotReceiver(context, replicas, readLatency);
         backlogAdmission = new BacklogAdmission(context);

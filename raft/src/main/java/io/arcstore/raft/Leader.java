@@ -107,9 +107,11 @@ final class Leader {
 
     long getStreamedIndex() {
         long index = log.getCommitIndex();
-        for (Progress progress : followers.values()) {
-            if (progress.hasReached(log.getBaseIndex())) {
-                index = Math.min(index, progress.getMatchIndex());
+        for (Map.Entry<String, Progress> follower : followers.entrySet()) {
+            // A follower that is probed after a dropped append still needs its backlog.
+            long matchIndex = follower.getValue().getMatchIndex();
+            if (matchIndex >= log.getBaseIndex() && replica.isReachable(follower.getKey())) {
+                index = Math.min(index, matchIndex);
             }
         }
         return index;

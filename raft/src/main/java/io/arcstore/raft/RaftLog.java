@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of one replica after a base index. Entries up to the base are committed and applied. All entries are in
- * memory, except those that {@link #unloadCommands} left on disk during startup.
+ * memory, except those that {@link #unloadCommands} left on disk during startup, and those that {@link #spillCommands} has moved there.
  */
 public final class RaftLog {
     /** The term reported for an index that the log does not hold. */
@@ -22,6 +22,8 @@ public final class RaftLog {
 
     private static final int INITIAL_CAPACITY = 16;
     private static final int COMPACTED_KEY_COUNT = 32;
+    /** The slot, the byte offset and the address, with the unused capacity of their arrays. */
+    private static final int SPILLED_ENTRY_BYTES = 28;
 
     /** A ring buffer: entry {@code i} is in slot {@code i % length}. */
     private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
@@ -43,6 +45,8 @@ public final class RaftLog {
     private LogPosition lostEnd = LogPosition.NONE;
     private boolean isOldCopy;
     private @Nullable UnloadedEntries unloaded;
+    private @Nullable UnloadedEntries spilled;
+    private long spilledIndex;
 
     public long getBaseIndex() {
         return baseIndex;
@@ -113,7 +117,8 @@ public final class RaftLog {
 
     public Entry getEntry(long index) {
         Entry entry = getSlotEntry(index);
-        return unloaded != null && UnloadedEntries.isPlaceholder(entry) ? unloaded.readEntry(index) : entry;
+        UnloadedEntries source = index <= spilledIndex ? spilled : unloaded;
+        return source != null && UnloadedEntries.isPlaceholder(entry) ? source.readEntry(index) : entry;
     }
 
     /** Returns the entry or its placeholder, which has the same term and membership. */
@@ -246,12 +251,39 @@ public final class RaftLog {
         if (unloaded == null) {
             unloaded = new UnloadedEntries(firstIndex, sliceReader);
         }
-        for (long index = Math.max(firstIndex, unloaded.getFirstIndex());
+        replaceCommands(slice, Math.max(firstIndex, unloaded.getFirstIndex()), address, unloaded);
+    }
+
+    /**
+     * Frees the commands of the applied {@code slice}, which follows {@link #getSpilledIndex}. Until it is compacted, each use of one
+     * passes {@code address} to {@code sliceReader}.
+     */
+    public void spillCommands(LogSlice slice, long address, LongFunction<LogSlice> sliceReader) {
+        if (spilled == null) {
+            spilled = new UnloadedEntries(baseIndex + 1, sliceReader);
+        }
+        replaceCommands(slice, slice.previousIndex() + 1, address, spilled);
+        spilledIndex = slice.getEnd().index();
+    }
+
+    /** Returns the index of the last spilled entry, or the base index. */
+    public long getSpilledIndex() {
+        return Math.max(baseIndex, spilledIndex);
+    }
+
+    /** Returns the memory that the entries up to {@code appliedIndex} take. */
+    public long getHeapBytes(long appliedIndex) {
+        long spilledCount = spilled == null ? 0 : spilledIndex - spilled.getFirstIndex() + 1;
+        return getByteCount(spilledIndex, appliedIndex) + spilledCount * SPILLED_ENTRY_BYTES;
+    }
+
+    private void replaceCommands(LogSlice slice, long firstIndex, long address, UnloadedEntries target) {
+        for (long index = firstIndex;
                 index <= slice.previousIndex() + slice.entries().size();
                 index++) {
             Entry entry = getSlotEntry(index);
             if (entry.command().length > 0) {
-                entries[getSlot(index)] = unloaded.addEntry(index, entry.term(), address);
+                entries[getSlot(index)] = target.addEntry(index, entry.term(), address);
             }
         }
     }
@@ -266,9 +298,9 @@ public final class RaftLog {
         return startIndex < endIndex ? getByteCount(startIndex, endIndex) : 0;
     }
 
-    /** Reads the commands that are only on disk into memory. */
+    /** Reads the commands that {@link #unloadCommands} has freed into memory. */
     public void loadCommands() {
-        for (long index = baseIndex + 1; unloaded != null && index <= lastIndex; index++) {
+        for (long index = getSpilledIndex() + 1; unloaded != null && index <= lastIndex; index++) {
             entries[getSlot(index)] = getEntry(index);
         }
         unloaded = null;
@@ -347,6 +379,9 @@ public final class RaftLog {
             baseByteOffset = byteOffsets[getSlot(baseIndex)];
             entries[getSlot(baseIndex)] = null;
         }
+        if (baseIndex >= spilledIndex) {
+            spilled = null;
+        }
         if (entries.length > INITIAL_CAPACITY * 16 && (lastIndex - baseIndex) * 16 < entries.length) {
             resize(entries.length / 2);
         }
@@ -363,6 +398,8 @@ public final class RaftLog {
         lastIndex = index;
         commitIndex = 0;
         unloaded = null;
+        spilled = null;
+        spilledIndex = 0;
     }
 
     private long getByteOffset(long index) {

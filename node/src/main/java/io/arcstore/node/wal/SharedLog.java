@@ -9,6 +9,7 @@ import io.arcstore.raft.LogSlice;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.RestartMemory;
 import io.arcstore.storage.api.RestartMemory.Watermark;
+import io.arcstore.storage.api.TemporaryFile;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -301,6 +302,10 @@ public final class SharedLog {
             lastReadAddress = address;
         }
         return lastReadSlice;
+    }
+
+    public TemporaryFile createTemporaryFile() {
+        return logStore.createTemporaryFile();
     }
 
     /** See {@link LogStore#mapTemporaryFile}. */

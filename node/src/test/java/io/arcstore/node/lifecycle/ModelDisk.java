@@ -6,6 +6,7 @@ import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.LogStore.ReplayListener;
 import io.arcstore.storage.api.RestartMemory;
 import io.arcstore.storage.api.RestartMemory.Watermark;
+import io.arcstore.storage.api.TemporaryFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.LongBuffer;
@@ -147,6 +148,11 @@ final class ModelDisk implements LogStore, RestartMemory {
     public void deleteBefore(long marker, Runnable onDeleted) {
         deletableCount = (int) marker;
         onDeleted.run();
+    }
+
+    @Override
+    public TemporaryFile createTemporaryFile() {
+        throw new UnsupportedOperationException("a recovery spills no entries");
     }
 
     @Override

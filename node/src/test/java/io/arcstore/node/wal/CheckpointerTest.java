@@ -8,6 +8,7 @@ import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.TemporaryFile;
 import io.netty.buffer.ByteBuf;
 import java.nio.LongBuffer;
 import java.util.List;
@@ -158,6 +159,11 @@ class CheckpointerTest {
 
         @Override
         public byte[] readRecord(long address) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public TemporaryFile createTemporaryFile() {
             throw new UnsupportedOperationException();
         }
 

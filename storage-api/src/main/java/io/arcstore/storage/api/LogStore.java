@@ -66,6 +66,8 @@ public interface LogStore {
     /** Returns {@code longCount} zeros in a temporary file, for recovered state that exceeds its share of the heap. */
     LongBuffer mapTemporaryFile(int longCount);
 
+    TemporaryFile createTemporaryFile();
+
     /** Returns how many bytes the size of the disk allows between two checkpoints. */
     long getMaxCheckpointBytes();
 

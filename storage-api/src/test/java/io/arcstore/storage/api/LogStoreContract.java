@@ -108,6 +108,21 @@ public abstract class LogStoreContract extends StoreContract<LogStore> {
         assertThat(first.get(10_000)).isEqualTo(7);
     }
 
+    @Test
+    void temporaryFilesReturnTheirOwnRecords() {
+        restartAndReplay();
+        try (TemporaryFile first = log.createTemporaryFile();
+                TemporaryFile second = log.createTemporaryFile()) {
+            long shortAddress = first.appendRecord(new byte[] {1, 2}).orElseThrow();
+            long otherAddress = second.appendRecord(new byte[] {3}).orElseThrow();
+            assertThat(first.readRecord(shortAddress)).containsExactly(1, 2);
+            long longAddress = first.appendRecord(new byte[100_000]).orElseThrow();
+
+            assertThat(first.readRecord(longAddress)).isEqualTo(new byte[100_000]);
+            assertThat(second.readRecord(otherAddress)).containsExactly(3);
+        }
+    }
+
     protected final List<String> restartAndReplay() {
         log = restartStore();
         List<String> records = new ArrayList<>();

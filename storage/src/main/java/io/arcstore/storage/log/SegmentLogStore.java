@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.arcstore.protocol.DiskSpace;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.LogStore.ReplayListener;
+import io.arcstore.storage.api.TemporaryFile;
 import io.arcstore.storage.common.BatchPacer;
 import io.arcstore.storage.common.CallbackDispatcher;
 import io.arcstore.storage.common.DurableFiles;
@@ -207,6 +208,11 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     }
 
     /** The file has no name, and the garbage collector frees it with the buffer. */
+    @Override
+    public TemporaryFile createTemporaryFile() {
+        return new UnlinkedFile(directory.resolve("spill.tmp"));
+    }
+
     @Override
     public LongBuffer mapTemporaryFile(int longCount) {
         long byteCount = (long) longCount * Long.BYTES;

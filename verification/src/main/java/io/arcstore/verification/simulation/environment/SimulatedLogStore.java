@@ -5,6 +5,7 @@ import io.arcstore.node.wal.WalRecord;
 import io.arcstore.protocol.DiskSpace;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.LogStore.ReplayListener;
+import io.arcstore.storage.api.TemporaryFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.LongBuffer;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** An in-memory log. A crash drops any suffix that is not durable, and any prefix whose deletion has begun. */
@@ -92,6 +94,32 @@ public final class SimulatedLogStore implements LogStore {
             Collections.fill(records.subList(0, deletedCount), new byte[0]);
             onDeleted.run();
         });
+    }
+
+    @Override
+    public TemporaryFile createTemporaryFile() {
+        disk.coverage.increment("temporary_files_created");
+        List<byte[]> temporaryRecords = new ArrayList<>();
+        return new TemporaryFile() {
+            @Override
+            public OptionalLong appendRecord(byte[] record) {
+                if (disk.isFull()) {
+                    return OptionalLong.empty();
+                }
+                temporaryRecords.add(record);
+                return OptionalLong.of(temporaryRecords.size() - 1L);
+            }
+
+            @Override
+            public byte[] readRecord(long address) {
+                return temporaryRecords.get((int) address);
+            }
+
+            @Override
+            public void close() {
+                temporaryRecords.clear();
+            }
+        };
     }
 
     @Override

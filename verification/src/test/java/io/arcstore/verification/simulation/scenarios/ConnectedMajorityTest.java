@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
+import io.arcstore.verification.simulation.environment.DiskImage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An arc takes writes while two of its three owners reach each other and the client. */
@@ -22,6 +24,20 @@ class ConnectedMajorityTest extends Scenario {
         restartN3AfterKillingN2(DEMOTION_NANOS + 3 * SECOND);
 
         assertWriteSucceeds(client);
+    }
+
+    /** n2 cannot tell this from a history in which n1 and n3 have committed writes, so those two must not. */
+    @Test
+    void ownerAndARebootedOneServeWithoutTheDemotedOwner() {
+        DiskImage oldDisk = cluster.getNode("n1").copyDisk();
+        restartN3AfterKillingN2(DEMOTION_NANOS + 3 * SECOND);
+        client.setTimeout(5 * SECOND);
+        boolean isAcknowledged = awaitErrorCode(client.put(PROFILE, NEW_VALUE)) == null;
+        isolateNodes("n3");
+        restartNodes(List.of("n1"), () -> cluster.getNode("n1").restoreDisk(oldDisk));
+        cluster.getNode("n2").start();
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(isAcknowledged ? NEW_VALUE : OLD_VALUE);
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -21,7 +20,6 @@ class ThrottledMoveTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("the owners after the timeout")
     void moveEndsAlthoughTheWritesDuringItsSnapshotExceedTheRetainedLog() {
         assertMoveEnds(second -> client.put(PROFILE, createValue(second)).awaitValue());
     }

@@ -1,0 +1,57 @@
+package io.arcstore.node.snapshot;
+
+import io.arcstore.protocol.wire.Codec;
+import io.arcstore.raft.LogSlice;
+import io.arcstore.raft.RaftLog;
+import io.arcstore.storage.api.TemporaryFile;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the commands of the oldest entries of one log, which a replica that is behind has yet to receive. */
+final class SpillFile implements AutoCloseable {
+    private static final int SLICE_BYTES = 256 << 10;
+    private static final Codec<LogSlice> CODEC = Codec.of(LogSlice.class);
+
+    private final TemporaryFile file;
+    private long byteCount;
+    private long lastReadAddress;
+    private @Nullable LogSlice lastReadSlice;
+
+    SpillFile(TemporaryFile file) {
+        this.file = file;
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Moves the next slice of {@code log} to the file. Returns false if the disk refuses it, or if none ends by {@code appliedIndex}. */
+    boolean spillSlice(RaftLog log, long appliedIndex) {
+        long previousIndex = log.getSpilledIndex();
+        if (previousIndex >= appliedIndex) {
+            return false;
+        }
+        LogSlice slice =
+                log.getSlice(previousIndex, Math.min(SLICE_BYTES, log.getByteCount(previousIndex, appliedIndex)));
+        byte[] record = CODEC.encode(slice);
+        OptionalLong address = file.appendRecord(record);
+        if (address.isPresent()) {
+            byteCount += record.length;
+            log.spillCommands(slice, address.getAsLong(), this::readSlice);
+        }
+        return address.isPresent();
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private LogSlice readSlice(long address) {
+        if (lastReadSlice == null || address != lastReadAddress) {
+            lastReadSlice = CODEC.decode(file.readRecord(address));
+            lastReadAddress = address;
+        }
+        return lastReadSlice;
+    }
+}
