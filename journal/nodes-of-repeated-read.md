@@ -9,10 +9,16 @@
 
 **Tests.** `ReportedNodesTest` and `ReadContactsTest`.
 
-## Still open
+## Refused and unanswered attempts
 
-Both have expected failures in `ReadContactsTest`.
+Only a successful reply named the nodes that its sender had called. A refusal now names them too, in an optional field, and a coordinating node adds the owners that it polled.
+For an ordinary read without an answer, the client lists all owners of the arcs that it overlaps, which can be more than took part. Waiting for the answer would defeat the hedge.
+Test: `ReadContactsTest.pageListsTheNodesThatAnAbandonedCoordinatorCalled`.
 
-- Only a successful reply names the nodes that its sender called. Those of a node that refused or answered late are missing. A page that waited for late replies would lose its hedging.
-- An owner of the coordinator arc serves a cursor page, even if that arc holds nothing of the coordinate. Coordinating it in the client would only move
-  the problem to pages above 1 MiB. Any partition would have to coordinate reads, and check seals without the coordinator arc.
+## A cursor page contacted a node that owned nothing of its coordinate
+
+An independent tester saw this in the nodes' counters. Only the partition with the root's position coordinated reads. From format version 6 the client takes the one with the position
+of the read's coordinate, or of its only subring.
+
+**Cost.** Only the root's first partition can check seals. A read that another coordinates scans its emptied partitions.
+Test: `ReadContactsTest.cursorPageContactsOnlyOwnersOfItsCoordinate`.

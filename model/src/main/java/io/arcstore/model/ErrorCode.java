@@ -1,5 +1,6 @@
 package io.arcstore.model;
 
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
 /** Why a request failed. After a write, only {@link #OUTCOME_UNKNOWN} means that it may have been applied. */
@@ -48,5 +49,9 @@ public enum ErrorCode {
     STALE_FLOOR,
     /** Native protocol only: the arc holds the first mutation of the write, but not all of them. */
     @Tag(5655)
-    SPANS_ARCS
+    SPANS_ARCS,
+    /** Native protocol only: a read got no memory in time. A client retries it, and reports {@link #OVERLOADED} at its timeout. */
+    @Tag(31907)
+    @Since(6)
+    NO_READ_MEMORY
 }

@@ -1,9 +1,11 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
-/** The calls of backup and restore to one arc. Each is answered with a {@link Response.PartitionResult}. */
+/** The calls of backup and restore to one arc. Each but {@link CaptureInterval} is answered with a {@link Response.PartitionResult}. */
 public sealed interface BackupRequest extends Request {
     /** A node releases a retained snapshot that has not been read for this long. */
     int SNAPSHOT_IDLE_TIMEOUT_SECONDS = 60;
@@ -18,6 +20,16 @@ public sealed interface BackupRequest extends Request {
     @Tag(57173)
     record CaptureArc(long arcId, Extent extent, long snapshotId, long commitPauseNanos, boolean isRetained)
             implements BackupRequest {}
+
+    /**
+     * Asks the leader of arc {@code arcId} to capture all arcs of {@code interval} at one moment, for a client whose round trips
+     * are longer than a commit pause. It answers with a {@link Response.CaptureResult}.
+     */
+    @Tag(61183)
+    @Since(CaptureInterval.FORMAT_VERSION)
+    record CaptureInterval(long arcId, Interval interval) implements BackupRequest {
+        public static final int FORMAT_VERSION = 6;
+    }
 
     /**
      * Scans a retained snapshot, or is refused with NOT_FOUND. A scan that reaches its end releases the snapshot, unless

@@ -7,6 +7,7 @@ import io.arcstore.model.Member;
 import io.arcstore.model.Release;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public sealed interface Response
                 RepairResponse,
                 Response.NodeDescription,
                 Response.PartitionResult,
+                Response.CaptureResult,
                 Response.PrepareResponse {
     /** Returns this response as a {@code type}, or throws a {@link ErrorResponse} as an {@link ArcstoreException}. */
     default <T extends Response> T requireType(Class<T> type) {
@@ -137,6 +139,7 @@ public sealed interface Response
      * @param appliedIndex a log index of the addressed arc, or 0
      * @param leaderHint the node believed to lead the addressed arc
      * @param routes descriptors that may be newer than those of the caller, and than any topology
+     * @param nodes for a read, the nodes that took part before the refusal
      */
     @Tag(6608)
     record ErrorResponse(
@@ -146,8 +149,24 @@ public sealed interface Response
             long topologyEpoch,
             long appliedIndex,
             @Nullable String leaderHint,
-            List<Arc> routes)
+            List<Arc> routes,
+            @OptionalField(1) List<String> nodes)
             implements Response {
+        public ErrorResponse(
+                ErrorCode code,
+                String message,
+                boolean isFinal,
+                long topologyEpoch,
+                long appliedIndex,
+                @Nullable String leaderHint,
+                List<Arc> routes) {
+            this(code, message, isFinal, topologyEpoch, appliedIndex, leaderHint, routes, List.of());
+        }
+
+        public ErrorResponse withNodes(List<String> newNodes) {
+            return new ErrorResponse(code, message, isFinal, topologyEpoch, appliedIndex, leaderHint, routes, newNodes);
+        }
+
         /** Creates a refusal of this attempt only, without routing information. */
         public static ErrorResponse of(ErrorCode code, String message) {
             return new ErrorResponse(code, message, false, 0, 0, null, List.of());
@@ -226,6 +245,14 @@ public sealed interface Response
             List<String> nodes,
             List<ScanResult> results,
             @Nullable String leaderHint) implements Response {}
+
+    /** The retained snapshots of all arcs of a {@link BackupRequest.CaptureInterval}. */
+    @Tag(61184)
+    @Since(BackupRequest.CaptureInterval.FORMAT_VERSION)
+    record CaptureResult(List<Snapshot> snapshots) implements Response {
+        /** The node {@code nodeId} serves it to a {@link BackupRequest.ReadCapturedArc}. */
+        public record Snapshot(Arc arc, long snapshotId, long lastVersion, String nodeId) {}
+    }
 
     /** The partition is prepared. */
     @Tag(22319)

@@ -25,6 +25,7 @@ abstract class ArcCall extends Call {
     private @Nullable Arc lastArc;
     private List<Peer> tokenRefusers = List.of();
     private boolean hasUnansweredAttempt;
+    private boolean isLastRefusalForMemory;
     private @Nullable String lastProblem;
 
     ArcCall(RouterContext context, ArcTarget target, long timeoutNanos, Consumer<ArcReply> callback) {
@@ -116,10 +117,12 @@ abstract class ArcCall extends Call {
         Route route = context.table().getRoute(arc);
         recordContact(attempt.peer);
         if (response instanceof Response.ErrorResponse received) {
+            received.nodes().forEach(this::recordNode);
             Response.ErrorResponse errorResponse = deferTokenRefusal(attempt.peer, arc, received);
             learnProgress(attempt, route, errorResponse.topologyEpoch(), errorResponse.appliedIndex(), nowNanos);
             learnRoutes(attempt, route, errorResponse);
             hasUnansweredAttempt |= errorResponse.code() == ErrorCode.OUTCOME_UNKNOWN;
+            isLastRefusalForMemory = errorResponse.code() == ErrorCode.NO_READ_MEMORY;
             lastProblem = attempt.peer + " answered " + errorResponse.code() + ": " + errorResponse.message();
             if (errorResponse.code() != ErrorCode.STALE_EPOCH || isLastArc(arc)) {
                 selection.onRefusal(this, attempt.peer, nowNanos);
@@ -156,15 +159,19 @@ abstract class ArcCall extends Call {
         lastProblem = attempt.peer.describeFailure(mayHaveArrived);
         if (mayHaveArrived) {
             hasUnansweredAttempt |= attempt.canTakeEffect();
-            recordContact(attempt.peer);
+            recordUnansweredAttempt(attempt);
         }
     }
 
     @Override
     final void onAbort(String cause) {
         Arc arc = findArc();
-        ErrorCode code =
-                target == ArcTarget.LEADER && mayBeApplied() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE;
+        ErrorCode code = ErrorCode.UNAVAILABLE;
+        if (isLastRefusalForMemory) {
+            code = ErrorCode.NO_READ_MEMORY;
+        } else if (target == ArcTarget.LEADER && mayBeApplied()) {
+            code = ErrorCode.OUTCOME_UNKNOWN;
+        }
         String name = arc.id() == Arc.CONTROLLER_ID ? "the controller" : "arc " + arc.id();
         for (Peer peer : context.table().getCandidates(context.table().getRoute(arc))) {
             lastProblem = lastProblem == null ? peer.mismatchReason : lastProblem;
@@ -224,18 +231,29 @@ abstract class ArcCall extends Call {
     }
 
     private static boolean isLeadershipDoubtful(ErrorCode code) {
-        return code == ErrorCode.NOT_OWNER || code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN;
+        return code == ErrorCode.NOT_OWNER
+                || code == ErrorCode.UNAVAILABLE
+                || code == ErrorCode.NO_READ_MEMORY
+                || code == ErrorCode.OUTCOME_UNKNOWN;
     }
 
     final void recordContact(Peer peer) {
-        String nodeId = peer.nodeId;
+        recordNode(peer.nodeId);
+    }
+
+    /** Records the nodes that {@code attempt}, whose answer the call will not get, may have reached. */
+    void recordUnansweredAttempt(Attempt attempt) {
+        recordContact(attempt.peer);
+    }
+
+    final void recordNode(@Nullable String nodeId) {
         if (nodeId != null && !contactedNodes.contains(nodeId)) {
             contactedNodes.add(nodeId);
         }
     }
 
     void complete(Arc arc, Response response) {
-        pendingAttempts.forEach(attempt -> recordContact(attempt.peer));
+        pendingAttempts.forEach(this::recordUnansweredAttempt);
         dispatcher.finish(this);
         callback.accept(new ArcReply(arc, response, contactedNodes));
     }

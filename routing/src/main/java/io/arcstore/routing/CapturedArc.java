@@ -4,10 +4,19 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Limits;
 import io.arcstore.protocol.BackupRequest;
+import io.arcstore.protocol.Response.CaptureResult.Snapshot;
 import io.arcstore.protocol.Scan;
 
 /** The state of {@code arc} after the write with {@code lastVersion}, as node {@code nodeId} captured it for a backup. */
 public record CapturedArc(Arc arc, long snapshotId, long lastVersion, String nodeId) {
+    static CapturedArc fromSnapshot(Snapshot snapshot) {
+        return new CapturedArc(snapshot.arc(), snapshot.snapshotId(), snapshot.lastVersion(), snapshot.nodeId());
+    }
+
+    Snapshot toSnapshot() {
+        return new Snapshot(arc, snapshotId, lastVersion, nodeId);
+    }
+
     /** Returns the request to {@link #nodeId} for up to {@code limit} documents at the start of {@code interval}. */
     public BackupRequest createRead(Interval interval, int limit) {
         return new BackupRequest.ReadCapturedArc(

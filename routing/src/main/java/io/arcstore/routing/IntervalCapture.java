@@ -22,6 +22,8 @@ import java.util.function.Consumer;
  * <p>Retained snapshots of several arcs are of one moment. The first phase reads the last version of each arc and pauses
  * its commits; the second takes the snapshots and ends the commit pauses. If no version has changed, every snapshot equals
  * its arc at the moment between the phases. The commit pauses only make that likely. See journal/backup.md.
+ *
+ * @param mayDelegate whether a node takes over after a conflict, if the round trips are too long for the commit pauses
  */
 record IntervalCapture(
         RouterContext context,
@@ -29,12 +31,16 @@ record IntervalCapture(
         long snapshotId,
         boolean isRetained,
         long minVersion,
+        boolean mayDelegate,
         long timeoutNanos,
         Consumer<List<CapturedArc>> onSuccess,
         Consumer<ArcstoreException> onFailure) {
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
     private static final int ATTEMPTS_PER_PAUSE_DURATION = 4;
     private static final int MAX_ATTEMPTS = 5 * ATTEMPTS_PER_PAUSE_DURATION;
+
+    /** Half of the longest commit pause. */
+    private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(128);
 
     void startAttempt(int attemptIndex) {
         List<Arc> arcs = context.table().findCovering(interval);
@@ -57,6 +63,7 @@ record IntervalCapture(
             captureArcs(arcs, minVersion > 0 ? ArcTarget.LEADER : ArcTarget.ANY_OWNER, 0, retry, onSuccess);
             return;
         }
+        long startNanos = context.dispatcher().getNanos();
         long commitPauseNanos = FIRST_PAUSE_NANOS << (attemptIndex / ATTEMPTS_PER_PAUSE_DURATION);
         captureArcs(
                 arcs,
@@ -66,10 +73,39 @@ record IntervalCapture(
                 held -> captureArcs(arcs, ArcTarget.LEADER, 0, retry, captured -> {
                     if (listVersions(held).equals(listVersions(captured))) {
                         onSuccess.accept(captured);
+                    } else if (canDelegate()
+                            && context.dispatcher().getNanos() - startNanos > 2 * MAX_ROUND_TRIP_NANOS) {
+                        delegateCapture(retry);
                     } else {
                         retry.run();
                     }
                 }));
+    }
+
+    private boolean canDelegate() {
+        return mayDelegate
+                && context.table().getTopology().getCluster().getVersion().enabled()
+                        >= BackupRequest.CaptureInterval.FORMAT_VERSION;
+    }
+
+    /** A refusal counts as a conflict, because this client may reach a partition that the node cannot. */
+    private void delegateCapture(Runnable retry) {
+        context.dispatcher()
+                .start(new IdempotentCall(
+                        context,
+                        ArcTarget.LEADER,
+                        () -> context.table().getStripe(interval.start(), 0),
+                        arc -> new BackupRequest.CaptureInterval(arc.id(), interval),
+                        timeoutNanos,
+                        reply -> {
+                            if (reply.response() instanceof Response.CaptureResult result) {
+                                onSuccess.accept(result.snapshots().stream()
+                                        .map(CapturedArc::fromSnapshot)
+                                        .toList());
+                            } else {
+                                retry.run();
+                            }
+                        }));
     }
 
     private void captureArcs(

@@ -1,6 +1,7 @@
 package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * need no confirmation, and any replica may serve them. A transaction cannot be half visible at that moment, because a partition that it has
  * locked does not answer. Sealed intervals are skipped, and the second phase confirms that they were still sealed.
  *
- * <p>The partitions of a step are read in parallel, each with an equal share of the unused reservation. With
+ * <p>The partitions of a step are read in parallel, each with an equal share of the unused reservation. Those that exceed it share what the others left. With
  * {@link #SEQUENTIAL_BYTES} they are read one at a time instead, and the documents beyond the reply are discarded after each,
  * so the memory does not depend on the number of partitions or scans. A scan then starts only when the earlier ones are complete, because
  * until then a further partition can replace their documents with smaller ones, and the bytes that remain for it are unknown.
@@ -39,6 +40,9 @@ public final class ReadAttempt {
     private final Set<String> nodes = new LinkedHashSet<>();
     /** The partitions that may have paused their commits until the validation. */
     private final Set<Arc> pausedPartitions = new LinkedHashSet<>();
+
+    /** The partitions of the current parallel step that have answered TOO_LARGE. */
+    private final Map<Arc, List<ScanMerger>> oversizedReaders = new LinkedHashMap<>();
 
     private long receivedBytes;
     private int pendingCount;
@@ -100,20 +104,41 @@ public final class ReadAttempt {
         } else if (isSequential) {
             readSequentially(readers.entrySet().iterator(), remainingBytes);
         } else {
-            long shareBytes = Math.max(0, reservedBytes - receivedBytes) / readers.size();
-            readInParallel(readers, new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), shareBytes));
+            readInParallel(readers);
         }
     }
 
     /** Slow partitions are scanned before the others, whose commits would otherwise be paused while they are awaited. */
-    private void readInParallel(Map<Arc, List<ScanMerger>> readers, ScanLimit limit) {
+    private void readInParallel(Map<Arc, List<ScanMerger>> readers) {
+        long shareBytes = getShareBytes(readers.size());
+        ScanLimit limit = new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), shareBytes);
+        Runnable nextStep = () -> repeatOversizedScans(shareBytes);
         Map<Arc, List<ScanMerger>> slowReaders = new LinkedHashMap<>(readers);
         slowReaders.keySet().removeIf(partition -> !access.isSlow(partition));
         if (slowReaders.isEmpty() || slowReaders.size() == readers.size()) {
-            scanPartitions(readers, limit, this::readNextPartitions);
+            scanPartitions(readers, limit, nextStep);
         } else {
             readers.keySet().removeAll(slowReaders.keySet());
-            scanPartitions(slowReaders, limit, () -> scanPartitions(readers, limit, this::readNextPartitions));
+            scanPartitions(slowReaders, limit, () -> scanPartitions(readers, limit, nextStep));
+        }
+    }
+
+    private long getShareBytes(int partitionCount) {
+        return Math.max(0, reservedBytes - receivedBytes) / partitionCount;
+    }
+
+    /** Divides the unused reservation among the partitions that have exceeded {@code shareBytes}, if that gives them more. */
+    private void repeatOversizedScans(long shareBytes) {
+        Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>(oversizedReaders);
+        oversizedReaders.clear();
+        if (readers.isEmpty()) {
+            readNextPartitions();
+        } else if (getShareBytes(readers.size()) > shareBytes) {
+            readInParallel(readers);
+        } else {
+            endCommitPauses();
+            listener.onRefusal(Response.ErrorResponse.of(
+                    ErrorCode.TOO_LARGE, "a partition has a long scan, or a result above " + shareBytes + " bytes"));
         }
     }
 
@@ -185,7 +210,14 @@ public final class ReadAttempt {
 
     private void acceptResponse(Arc partition, List<ScanMerger> partitionMergers, Response response) {
         if (response instanceof Response.ErrorResponse errorResponse) {
-            refusal = refusal == null ? errorResponse : refusal;
+            nodes.addAll(errorResponse.nodes());
+            if (errorResponse.code() == ErrorCode.TOO_LARGE
+                    && reservedBytes != SEQUENTIAL_BYTES
+                    && !partitionMergers.isEmpty()) {
+                oversizedReaders.put(partition, partitionMergers);
+            } else if (refusal == null) {
+                refusal = errorResponse;
+            }
             return;
         }
         Response.PartitionResult result = (Response.PartitionResult) response;

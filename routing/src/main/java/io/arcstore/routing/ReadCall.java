@@ -28,6 +28,9 @@ class ReadCall extends ArcCall {
 
     private static final int DELAY_PER_CROSS_ARC_LATENCY = 3;
 
+    /** The format version from which any partition coordinates reads, and not only the one that contains the root. */
+    private static final int ANY_COORDINATOR_VERSION = 6;
+
     private final ReadPlan plan;
     private final List<Candidate> candidates = new ArrayList<>(1);
     private @Nullable ProbeCall probes;
@@ -47,7 +50,12 @@ class ReadCall extends ArcCall {
     Arc findArc() {
         Arc enclosing = context.table().findEnclosing(plan.scans(), Scan::interval);
         isCrossArc = enclosing == null;
-        return enclosing != null ? enclosing : context.table().getContaining(plan.root());
+        if (enclosing != null) {
+            return enclosing;
+        }
+        int version = context.table().getTopology().getCluster().getVersion().enabled();
+        return context.table()
+                .getContaining(version < ANY_COORDINATOR_VERSION ? plan.root() : plan.coordinatorPosition());
     }
 
     @Override
@@ -135,6 +143,20 @@ class ReadCall extends ArcCall {
         super.complete(arc, response);
     }
 
+    /** Only the answer could name the nodes that the reader has called, so all that it may call count. */
+    @Override
+    void recordUnansweredAttempt(Attempt attempt) {
+        super.recordUnansweredAttempt(attempt);
+        if (attempt.request instanceof Request.Read read) {
+            Objects.requireNonNull(attempt.arc).owners().forEach(this::recordNode);
+            if (isCrossArc) {
+                read.scans().stream()
+                        .flatMap(scan -> context.table().findOverlapping(scan.interval()).stream())
+                        .forEach(partition -> partition.owners().forEach(this::recordNode));
+            }
+        }
+    }
+
     void onProbeEnded(long nowNanos) {
         if (!candidates.isEmpty()) {
             checkCandidates(nowNanos);
@@ -188,7 +210,7 @@ class ReadCall extends ArcCall {
 
     private void switchToOrdinaryReads() {
         isOrdinary = true;
-        pendingAttempts.forEach(attempt -> recordContact(attempt.peer));
+        pendingAttempts.forEach(this::recordUnansweredAttempt);
         dismissAttempts();
     }
 }

@@ -13,8 +13,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** The scans of a valid read, of which there are at most two per subring, and the way back from their results. */
-record ReadPlan(Position root, List<SubringPlan> subrings, List<Scan> scans) {
+/** The scans of a valid read, of which there are at most two per subring, and the way back from their results.
+ *
+ * @param coordinatorPosition that of the only subring, or else of the read's coordinate. Its owners are owners of what is read.
+ */
+record ReadPlan(Position root, Position coordinatorPosition, List<SubringPlan> subrings, List<Scan> scans) {
     static ReadPlan compile(Coordinate coordinate, List<Subring> subrings, RootDepths rootDepths) {
         WritePlan.requireAtMost(subrings.size(), Limits.MAX_SUBRINGS, "the read", "subrings");
         List<SubringPlan> plans = new ArrayList<>(subrings.size());
@@ -31,7 +34,11 @@ record ReadPlan(Position root, List<SubringPlan> subrings, List<Scan> scans) {
             plan.addScans(scans);
             plans.add(plan);
         }
-        return new ReadPlan(PositionCodec.encode(rootDepths.getRoot(coordinate), rootDepths), plans, scans);
+        return new ReadPlan(
+                PositionCodec.encode(rootDepths.getRoot(coordinate), rootDepths),
+                plans.size() == 1 ? plans.get(0).getPosition() : PositionCodec.encode(coordinate, rootDepths),
+                plans,
+                scans);
     }
 
     List<SubringResult> createResults(List<ScanResult> scanResults) {

@@ -9,6 +9,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.Request;
@@ -257,10 +258,42 @@ public final class Router {
             long timeoutNanos,
             Consumer<List<CapturedArc>> onSuccess,
             Consumer<ArcstoreException> onFailure) {
+        startCapture(interval, isRetained, minVersion, /* mayDelegate= */ true, timeoutNanos, onSuccess, onFailure);
+    }
+
+    /** Serves a {@link BackupRequest.CaptureInterval} on a node. */
+    public void coordinateCapture(Interval interval, long timeoutNanos, Consumer<Response> responder) {
+        startCapture(
+                interval,
+                /* isRetained= */ true,
+                0,
+                /* mayDelegate= */ false,
+                timeoutNanos,
+                arcs -> responder.accept(new Response.CaptureResult(
+                        arcs.stream().map(CapturedArc::toSnapshot).toList())),
+                failure -> responder.accept(createRefusal(failure)));
+    }
+
+    private void startCapture(
+            Interval interval,
+            boolean isRetained,
+            long minVersion,
+            boolean mayDelegate,
+            long timeoutNanos,
+            Consumer<List<CapturedArc>> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
         long snapshotId = clientId + ++captureCount;
         compileAndRun(
                 () -> new IntervalCapture(
-                        context, interval, snapshotId, isRetained, minVersion, timeoutNanos, onSuccess, onFailure),
+                        context,
+                        interval,
+                        snapshotId,
+                        isRetained,
+                        minVersion,
+                        mayDelegate,
+                        timeoutNanos,
+                        onSuccess,
+                        onFailure),
                 timeoutNanos,
                 onFailure,
                 (capture, remainingNanos) -> capture.startAttempt(0));
@@ -343,7 +376,9 @@ public final class Router {
         private final transient List<String> contactedNodes;
 
         ErrorResponseException(Response.ErrorResponse errorResponse, List<String> contactedNodes) {
-            super(errorResponse.code(), errorResponse.message());
+            super(
+                    errorResponse.code() == ErrorCode.NO_READ_MEMORY ? ErrorCode.OVERLOADED : errorResponse.code(),
+                    errorResponse.message());
             this.contactedNodes = contactedNodes;
         }
 
@@ -434,7 +469,7 @@ public final class Router {
         }
     }
 
-    static List<String> mergeNodes(List<String> reported, List<String> contacted) {
+    public static List<String> mergeNodes(List<String> reported, List<String> contacted) {
         return reported.containsAll(contacted)
                 ? reported
                 : Stream.concat(reported.stream(), contacted.stream())

@@ -36,6 +36,9 @@ final class ScanMerger {
     /** The earliest point after which documents exist that a partition did not return, or that were discarded. */
     private @Nullable Position truncation;
 
+    /** Those of all partitions. One that is the {@link #truncation} becomes that of the result. */
+    private final Map<Position, ScanResult.Suspension> suspensions = new HashMap<>();
+
     private int stepCount;
 
     ScanMerger(Scan scan, List<Arc> partitions) {
@@ -98,7 +101,11 @@ final class ScanMerger {
     void addResult(Arc partition, ScanResult result) {
         documents.addAll(result.documents());
         Scan part = clipScan(partition);
-        if (result.hasMore()
+        ScanResult.Suspension suspension = result.suspension();
+        if (suspension != null) {
+            suspensions.put(suspension.boundary(), suspension);
+            truncateAt(suspension.boundary());
+        } else if (result.hasMore()
                 && part.limit() < scan.limit()
                 && result.documents().size() == part.limit()) {
             remainders.put(partition.id(), scan.withInterval(part.interval()).continueAfter(getLastPosition(result)));
@@ -135,7 +142,7 @@ final class ScanMerger {
     /** Returns the result, which stops at the first document that starts after {@code maxBytes}. */
     ScanResult createResult(long maxBytes) {
         trimDocuments(maxBytes);
-        return new ScanResult(List.copyOf(documents), truncation != null);
+        return new ScanResult(List.copyOf(documents), truncation != null, suspensions.get(truncation));
     }
 
     /** Returns whether the result ends before the scan enters {@code partition}. */

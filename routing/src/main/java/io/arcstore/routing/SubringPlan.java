@@ -55,6 +55,10 @@ final class SubringPlan {
         return subring.depth() > 0 && subring.limit() > 0;
     }
 
+    Position getPosition() {
+        return position;
+    }
+
     void addScans(List<Scan> scans) {
         if (ownScan != null) {
             scans.add(ownScan);
@@ -81,12 +85,13 @@ final class SubringPlan {
             return new SubringResult(subring.path(), documents, null);
         }
         Position last = resumePosition;
-        if (subring.limit() == 0 && !descendants.documents().isEmpty()) {
-            return new SubringResult(subring.path(), documents, encodeCursor(AFTER_OWN_DOCUMENT, last));
-        }
+
         for (StoredDocument stored : descendants.documents()) {
             documents.add(new Document(stored));
             last = stored.position();
+        }
+        if (descendants.suspension() != null) {
+            last = descendants.suspension().boundary();
         }
         return new SubringResult(
                 subring.path(), documents, descendants.hasMore() ? encodeCursor(AFTER_OWN_DOCUMENT, last) : null);
@@ -101,9 +106,8 @@ final class SubringPlan {
                 : encodeChild(coordinate, subring.before(), rootDepths);
         int maxSegmentCount =
                 (int) Math.min((long) coordinate.segments().size() + subring.depth(), Limits.MAX_COORDINATE_SEGMENTS);
-        // With a limit of 0, one descendant is read to tell whether the result needs a cursor.
-        Scan scan = new Scan(
-                new Interval(start, end), subring.isDescending(), Math.max(1, subring.limit()), maxSegmentCount);
+        // With a limit of 0, the scan only tells whether the result needs a cursor.
+        Scan scan = new Scan(new Interval(start, end), subring.isDescending(), subring.limit(), maxSegmentCount);
         if (!resumePosition.equals(position)) {
             scan = scan.withInterval(
                     scan.continueAfter(resumePosition).interval().intersect(scan.interval()));

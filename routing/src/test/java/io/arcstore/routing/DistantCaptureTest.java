@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Interval;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.Response;
 import java.util.HashMap;
@@ -13,7 +12,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Captures two arcs whose versions advance whenever their commits are not paused. */
+/** Captures two arcs whose versions advance whenever their commits are not paused. BackupCaptureTest covers the part of the node. */
 class DistantCaptureTest {
     @Test
     void nearClientCapturesAWrittenSplitRoot() {
@@ -21,7 +20,6 @@ class DistantCaptureTest {
     }
 
     @Test
-    @ExpectedFailure("changed during 20 attempts")
     void distantClientCapturesAWrittenSplitRoot() {
         verifyCapture(300);
     }
@@ -35,10 +33,19 @@ class DistantCaptureTest {
             if (!sent.node().equals("n1")) {
                 return;
             }
+            if (sent.request() instanceof BackupRequest.CaptureInterval) {
+                Response result = new Response.CaptureResult(arcs.stream()
+                        .map(arc -> new Response.CaptureResult.Snapshot(arc, 1, versions.get(arc.id()), "n1"))
+                        .toList());
+                fixture.schedule(
+                        TimeUnit.MILLISECONDS.toNanos(roundTripMillis), () -> fixture.sendResponse(sent, result));
+                return;
+            }
             BackupRequest.CaptureArc capture = (BackupRequest.CaptureArc) sent.request();
             if (fixture.getNanos() >= pauseEndNanos.getOrDefault(capture.arcId(), Long.MIN_VALUE)) {
                 versions.merge(capture.arcId(), 1L, Long::sum);
             }
+            assertThat(capture.commitPauseNanos()).isLessThanOrEqualTo(TimeUnit.MILLISECONDS.toNanos(256));
             pauseEndNanos.put(capture.arcId(), fixture.getNanos() + capture.commitPauseNanos());
             Response response = capture.extent().equals(RouterFixture.ARC.extent())
                     ? RouterFixture.createStaleEpoch(arcs)

@@ -84,6 +84,15 @@ class PagingTest {
     }
 
     @Test
+    void limitOfZeroTakesNoRoomInTheReply() {
+        Subring empty = Subring.of("").withLimit(0);
+        assertThat(listCoordinates(readSubrings(empty, empty, Subring.ofDocument("7"))
+                        .get(2)
+                        .documents()))
+                .containsExactly(ORDERS + "/7");
+    }
+
+    @Test
     void boundsAreExclusiveAndNumeric() {
         SubringResult result =
                 readSubrings(Subring.of("").withAfter("8").withBefore("11")).get(0);

@@ -2,6 +2,7 @@ package io.arcstore.node.crossarc;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
@@ -48,6 +49,7 @@ final class BackupSnapshots {
     private final ReplicaRegistry replicas;
     private final ErrorResponses errorResponses;
     private final PartitionReader partitionReader;
+    private final PartitionRouter router;
     private final ReadMemory memory;
     private final VersionAdvancer versionAdvancer;
     private final Map<Key, Retained> snapshots = new HashMap<>();
@@ -67,7 +69,13 @@ final class BackupSnapshots {
         }
     }
 
-    BackupSnapshots(NodeContext context, ReplicaRegistry replicas, PartitionReader partitionReader, ReadMemory memory) {
+    BackupSnapshots(
+            NodeContext context,
+            ReplicaRegistry replicas,
+            PartitionReader partitionReader,
+            PartitionRouter router,
+            ReadMemory memory) {
+        this.router = router;
         this.memory = memory;
         this.context = context;
         this.replicas = replicas;
@@ -79,8 +87,23 @@ final class BackupSnapshots {
     void onRequest(BackupRequest request, ReplyChannel channel, Consumer<Response> responder) {
         switch (request) {
             case CaptureArc capture -> captureArc(capture, responder);
+            case BackupRequest.CaptureInterval capture -> captureInterval(capture, responder);
             case ReadCapturedArc read -> readSnapshot(read, channel, responder);
             case BackupRequest.AdvanceArcVersion advance -> versionAdvancer.onRequest(advance, responder);
+        }
+    }
+
+    /** Only the leader accepts it, so that the polls of a client start no further captures. */
+    private void captureInterval(BackupRequest.CaptureInterval capture, Consumer<Response> responder) {
+        ArcReplica replica = replicas.find(capture.arcId());
+        Interval interval = capture.interval();
+        if (interval.isEmpty() || !Interval.ALL.encloses(interval)) {
+            responder.accept(Response.ErrorResponse.of(
+                    ErrorCode.INVALID_REQUEST, "the interval of a capture is empty or out of range"));
+        } else if (replica == null || !replica.getRaft().isLeader()) {
+            responder.accept(errorResponses.createNotOwner(capture.arcId(), null, "does not lead"));
+        } else {
+            router.coordinateCapture(interval, responder);
         }
     }
 

@@ -43,7 +43,7 @@ public final class CrossArcService implements ReadService.CrossArcReader, Transa
     public CrossArcService(NodeContext context, ReplicaRegistry replicas, ReadConfirmer confirmer, ArcScanner scanner) {
         router = new PartitionRouter(context);
         partitionReader = new PartitionReader(context, replicas, confirmer, scanner);
-        backupSnapshots = new BackupSnapshots(context, replicas, partitionReader, scanner.getMemory());
+        backupSnapshots = new BackupSnapshots(context, replicas, partitionReader, router, scanner.getMemory());
         participant = new Participant(context, replicas);
         unsealer = new Unsealer(context, replicas, router, participant);
         lockResolver = new LockResolver(context, replicas, unsealer);

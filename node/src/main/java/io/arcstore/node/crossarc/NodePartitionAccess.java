@@ -4,13 +4,16 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.Position;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.Scheduler;
+import io.arcstore.routing.ArcReply;
 import io.arcstore.routing.PartitionAccess;
 import io.arcstore.routing.PartitionInterval;
+import io.arcstore.routing.Router;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +21,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** The requests of one attempt that a node coordinates. Its replica of the coordinator arc lets it skip sealed intervals. */
+/** The requests of one attempt that a node coordinates. It skips sealed intervals if the read was addressed to the arc that contains the root. */
 final class NodePartitionAccess implements PartitionAccess {
     private final Services services;
     private final ArcReplica coordinatorArc;
@@ -78,6 +81,10 @@ final class NodePartitionAccess implements PartitionAccess {
 
     @Override
     public boolean skipIfSealed(PartitionInterval key) {
+        ArcStateMachine machine = coordinatorArc.findMachine();
+        if (machine != null && !machine.getArc().extent().contains(root)) {
+            return false;
+        }
         Long sealIndex = services.emptyIntervals().findSealIndex(key);
         if (sealIndex != null) {
             sealIndexes.merge(key, sealIndex, Math::min);
@@ -119,6 +126,19 @@ final class NodePartitionAccess implements PartitionAccess {
     }
 
     private void sendRequest(PartitionRequest request, Consumer<Response> callback) {
-        services.router().callPartition(root, request, reply -> callback.accept(reply.response()));
+        services.router().callPartition(root, request, reply -> callback.accept(addContactedNodes(reply)));
+    }
+
+    private static Response addContactedNodes(ArcReply reply) {
+        return switch (reply.response()) {
+            case Response.PartitionResult result ->
+                new Response.PartitionResult(
+                        result.lastVersion(),
+                        Router.mergeNodes(result.nodes(), reply.contactedNodes()),
+                        result.results(),
+                        result.leaderHint());
+            case Response.ErrorResponse refusal -> refusal.withNodes(reply.contactedNodes());
+            default -> reply.response();
+        };
     }
 }

@@ -24,14 +24,22 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.Entry;
+import io.arcstore.routing.CommitPausePolicy;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the part of one partition in a cross-arc read. */
 final class PartitionReader {
+    /** The partitions of a root share it, because a coordinator runs their long scans one after another. */
+    private static final long SKIP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** It fits the commit pause of a repeated attempt. */
+    private static final long SKIP_TIMEOUT_AFTER_CONFLICT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final ErrorResponses errorResponses;
@@ -254,7 +262,9 @@ final class PartitionReader {
         @Override
         protected void onFailed(ErrorCode code, String reason) {
             commitPauses.release(read.arcId(), read.commitPauseId());
-            responder.accept(errorResponses.createWithReason(read.arcId(), read.root(), code, reason));
+            responder.accept(errorResponses
+                    .createWithReason(read.arcId(), read.root(), code, reason)
+                    .withNodes(getNodes()));
         }
 
         long getRank() {
@@ -316,13 +326,26 @@ final class PartitionReader {
         }
 
         @Override
+        public long getSkipTimeoutNanos() {
+            int partitionCount = context.topology()
+                    .get()
+                    .getArcIndex()
+                    .findOverlapping(Interval.ofSubtree(read.root()))
+                    .size();
+            boolean isAfterConflict = read.commitPauseNanos() > CommitPausePolicy.MAX_FIRST_PAUSE_NANOS;
+            return (isAfterConflict ? SKIP_TIMEOUT_AFTER_CONFLICT_NANOS : SKIP_TIMEOUT_NANOS)
+                    / Math.max(2, partitionCount);
+        }
+
+        @Override
         public ReplyChannel getChannel() {
             return channel;
         }
 
         @Override
         public void onRefused(ErrorCode code, String reason) {
-            onFailed(code, reason);
+            // The caller may be a node of an earlier release.
+            onFailed(context.topology().isEnabled(code) ? code : ErrorCode.UNAVAILABLE, reason);
         }
 
         @Override

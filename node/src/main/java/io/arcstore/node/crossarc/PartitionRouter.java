@@ -76,6 +76,11 @@ final class PartitionRouter {
         router.callArc(root, ArcTarget.LEADER, requestFactory::apply, CALL_TIMEOUT_NANOS, callback);
     }
 
+    void coordinateCapture(Interval interval, Consumer<Response> responder) {
+        router.adoptTopology(context.topology().get());
+        router.coordinateCapture(interval, CALL_TIMEOUT_NANOS, responder);
+    }
+
     void onPeerDisconnected(String peerId) {
         Member member = context.topology().get().findMember(peerId);
         if (member != null && router.findTopology() != null) {

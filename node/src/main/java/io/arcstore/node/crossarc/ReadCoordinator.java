@@ -129,7 +129,10 @@ final class ReadCoordinator {
 
                 @Override
                 public void onRefused(ErrorCode code, String reason) {
-                    sendResponse(reader, query.createRefusal(context.nodeId(), code, reason));
+                    List<String> nodes = ((Response.ReadResult) response).nodes();
+                    sendResponse(
+                            reader,
+                            query.createRefusal(context.nodeId(), code, reason).withNodes(nodes));
                 }
             };
         }

@@ -41,7 +41,7 @@ final class ReadRound implements ReadMemory.Requester {
     private int attemptIndex;
 
     record Query(ArcReplica coordinatorArc, Position root, List<Scan> scans) {
-        Response createRefusal(String nodeId, ErrorCode code, String reason) {
+        Response.ErrorResponse createRefusal(String nodeId, ErrorCode code, String reason) {
             return Response.ErrorResponse.of(
                     code, "node " + nodeId + " " + reason + " arc " + coordinatorArc.getArcId());
         }
@@ -76,7 +76,7 @@ final class ReadRound implements ReadMemory.Requester {
 
     @Override
     public void onRefused(ErrorCode code, String reason) {
-        callback.accept(query.createRefusal(context.nodeId(), code, reason), releaseAction);
+        refuseRead(code, query.createRefusal(context.nodeId(), code, reason).message());
     }
 
     private void reserveAndAttempt(long byteCount) {
@@ -168,6 +168,6 @@ final class ReadRound implements ReadMemory.Requester {
     }
 
     private void refuseRead(ErrorCode code, String message) {
-        callback.accept(Response.ErrorResponse.of(code, message), releaseAction);
+        callback.accept(Response.ErrorResponse.of(code, message).withNodes(List.copyOf(contactedNodes)), releaseAction);
     }
 }

@@ -146,7 +146,7 @@ public final class ArcScanner {
         private final @Nullable Position root;
         private final List<Scan> scans;
         private final ReplyChannel channel;
-        private final boolean pausesCommits;
+        private final BoundedScan.Caller caller;
         private final long startNanos = context.getNanos();
 
         ArcRead(ArcStateMachine machine, @Nullable Position root, List<Scan> scans, BoundedScan.Caller caller) {
@@ -155,12 +155,12 @@ public final class ArcScanner {
             this.root = root;
             this.scans = scans;
             this.channel = caller.getChannel();
-            this.pausesCommits = caller.pausesCommits();
+            this.caller = caller;
         }
 
         @Override
         public void readStore(ScanLimit limit, boolean isLong, Consumer<Optional<ScanOutcome>> callback) {
-            if (limit.maxBytes() <= memory.getSmallBytes() || pausesCommits) {
+            if (limit.maxBytes() <= memory.getSmallBytes() || caller.pausesCommits()) {
                 startRun(limit, isLong, callback);
                 return;
             }
@@ -176,7 +176,13 @@ public final class ArcScanner {
         private void startRun(ScanLimit limit, boolean isLong, Consumer<Optional<ScanOutcome>> callback) {
             BufferedStore store = context.store();
             if (isLong) {
-                new SlicedScan(store.openSnapshot(), keyspace.keyPrefix(), sliceStepCount, this::isAbandoned, callback)
+                new SlicedScan(
+                                store.openSnapshot(),
+                                keyspace.keyPrefix(),
+                                sliceStepCount,
+                                this::isAbandoned,
+                                this::isSkipTimeoutExpired,
+                                callback)
                         .runScans(scans, limit);
             } else if (root == null) {
                 store.readSnapshot(createTask(limit), callback);
@@ -186,6 +192,11 @@ public final class ArcScanner {
                 context.counters().increment(Counter.CACHE_MISSES);
                 store.scanRoot(keyspace, root.getRootHash(), scans, limit, sliceStepCount, callback);
             }
+        }
+
+        private boolean isSkipTimeoutExpired() {
+            return context.topology().getVersion().enabled() >= ScanResult.Suspension.FORMAT_VERSION
+                    && context.getNanos() - startNanos >= caller.getSkipTimeoutNanos();
         }
 
         private boolean isAbandoned() {

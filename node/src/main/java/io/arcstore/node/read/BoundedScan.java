@@ -33,6 +33,11 @@ public record BoundedScan(
             return false;
         }
 
+        /** Returns how long the scans may skip deeper documents before they end with a {@link ScanResult.Suspension}. */
+        default long getSkipTimeoutNanos() {
+            return getChannel().getReadTimeoutNanos() / 2;
+        }
+
         /** Returns whether writes wait for these scans, which must then end before their commit pause does. */
         default boolean pausesCommits() {
             return false;

@@ -28,7 +28,7 @@ public final class ReadMemory {
     public interface Requester {
         ReplyChannel getChannel();
 
-        /** Ends the read. {@code reason} fits between the names of a node and an arc. Clients retry after UNAVAILABLE. */
+        /** Ends the read. {@code reason} fits between the names of a node and an arc. Clients retry after UNAVAILABLE and NO_READ_MEMORY. */
         void onRefused(ErrorCode code, String reason);
 
         /** Ends a read that exceeds its own limit or the class of its channel. Its result has at least {@code minBytes}. */

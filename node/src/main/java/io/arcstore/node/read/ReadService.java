@@ -38,7 +38,7 @@ public final class ReadService {
     private final CrossArcReader crossArcReader;
 
     public interface CrossArcReader {
-        /** Serves a read that spans the partitions of a root whose coordinator arc is here. */
+        /** Serves a read that spans the partitions of a root of which one is here. */
         void coordinateRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder);
 
         /** Serves a read with a {@link PartitionStep} on a {@code replica} that has a state machine. */
@@ -155,7 +155,7 @@ public final class ReadService {
             }
             if (read.arcEpoch() >= arc.getEpoch()
                     && root != null
-                    && arc.extent().contains(root)) {
+                    && arc.extent().overlaps(Interval.ofSubtree(root))) {
                 crossArcReader.coordinateRead(read, channel, responder);
             } else {
                 refuseStaleEpoch(arc);
@@ -195,7 +195,9 @@ public final class ReadService {
 
         @Override
         protected void onFailed(ErrorCode code, String reason) {
-            responder.accept(errorResponses.createWithReason(read.arcId(), read.root(), code, reason));
+            responder.accept(errorResponses
+                    .createWithReason(read.arcId(), read.root(), code, reason)
+                    .withNodes(getNodes()));
         }
 
         @Override

@@ -88,7 +88,7 @@ final class ReservationQueue {
             Requester requester = waiter.requester();
             if (scheduler.getNanos() - waiter.deadlineNanos() >= 0
                     || requester.getChannel().isClosed()) {
-                requester.onRefused(ErrorCode.UNAVAILABLE, "has no free memory for a read of");
+                requester.onRefused(ErrorCode.NO_READ_MEMORY, "has no free memory for a read of");
             } else if (!isChannelReady(requester)) {
                 skippedWaiters.push(waiter);
             } else if (mayGrant && hasFreeBytes(waiter.byteCount())) {

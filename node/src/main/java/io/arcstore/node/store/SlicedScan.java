@@ -1,5 +1,6 @@
 package io.arcstore.node.store;
 
+import io.arcstore.model.Interval;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
@@ -21,6 +22,7 @@ public final class SlicedScan {
     private final int keyPrefix;
     private final int sliceStepCount;
     private final BooleanSupplier isAbandoned;
+    private final BooleanSupplier isSkipTimeoutExpired;
     private final Consumer<Optional<ScanOutcome>> callback;
     private final List<ScanResult> results = new ArrayList<>();
 
@@ -31,18 +33,20 @@ public final class SlicedScan {
 
     /**
      * Takes ownership of {@code snapshot}. {@code callback} gets nothing after damage, and {@link ScanOutcome.Suspended} if
-     * {@code isAbandoned} held after a slice.
+     * {@code isAbandoned} held after a slice. Once {@code isSkipTimeoutExpired} holds, a scan that uses a whole slice ends with a {@link ScanResult.Suspension}.
      */
     public SlicedScan(
             StoreSnapshot snapshot,
             int keyPrefix,
             int sliceStepCount,
             BooleanSupplier isAbandoned,
+            BooleanSupplier isSkipTimeoutExpired,
             Consumer<Optional<ScanOutcome>> callback) {
         this.snapshot = snapshot;
         this.keyPrefix = keyPrefix;
         this.sliceStepCount = sliceStepCount;
         this.isAbandoned = isAbandoned;
+        this.isSkipTimeoutExpired = isSkipTimeoutExpired;
         this.callback = callback;
     }
 
@@ -56,12 +60,26 @@ public final class SlicedScan {
                         addResults(slice.results());
                         selectedDocuments.addAll(slice.selectedDocuments());
                         byteCount += slice.byteCount();
-                        runScans(slice.remainingScans(), limit);
+                        List<Scan> remainingScans = slice.remainingScans();
+                        if (slice.results().isEmpty() && isSkipTimeoutExpired.getAsBoolean()) {
+                            suspendScan(remainingScans.getFirst());
+                            remainingScans = remainingScans.subList(1, remainingScans.size());
+                        }
+                        runScans(remainingScans, limit);
                     } else {
                         snapshot.close();
                         callback.accept(outcome.map(this::includeEarlierSlices));
                     }
                 });
+    }
+
+    private void suspendScan(Scan remainder) {
+        Interval interval = remainder.interval();
+        ScanResult.Suspension suspension = interval.isEmpty()
+                ? null
+                : new ScanResult.Suspension(remainder.isDescending() ? interval.end() : interval.start());
+        results.add(new ScanResult(selectedDocuments, suspension != null, suspension));
+        selectedDocuments = new ArrayList<>();
     }
 
     private ScanOutcome includeEarlierSlices(ScanOutcome last) {

@@ -77,7 +77,7 @@ class ReadMemoryTest {
 
         scheduler.advanceMillis(2000);
 
-        assertThat(refused).isEqualTo(Map.of("waiting", ErrorCode.UNAVAILABLE));
+        assertThat(refused).isEqualTo(Map.of("waiting", ErrorCode.NO_READ_MEMORY));
         assertThat(scheduler.hasTimers()).isFalse();
     }
 

@@ -123,7 +123,7 @@ class SlicedScanTest {
                 openSnapshotCount--;
             }
         };
-        new SlicedScan(snapshot, 0, stepCount, isAbandoned, outcomes::add).runScans(scans, limit);
+        new SlicedScan(snapshot, 0, stepCount, isAbandoned, () -> false, outcomes::add).runScans(scans, limit);
         assertThat(openSnapshotCount).isZero();
         assertThat(outcomes).hasSize(1);
         return outcomes.getFirst().orElseThrow();

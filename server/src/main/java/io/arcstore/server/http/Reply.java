@@ -130,7 +130,7 @@ public record Reply(
             case RESUME_REFUSED -> HttpResponseStatus.CONFLICT;
             case CONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
             case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
-            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            case OVERLOADED, NO_READ_MEMORY -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case DRAINING, UNAVAILABLE, STALE_EPOCH, NOT_OWNER, STALE_FLOOR, SPANS_ARCS ->
                 HttpResponseStatus.SERVICE_UNAVAILABLE;
             case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;

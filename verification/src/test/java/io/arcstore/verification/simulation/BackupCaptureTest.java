@@ -34,16 +34,29 @@ class BackupCaptureTest {
 
     private SimulatedCluster cluster;
     private SimulatedClient client;
+    private SimulatedClient backupClient;
     private int acknowledgedNumber;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void snapshotsOfASplitRootAreOfOneMomentWhileWritesRun(long seed) {
         startCluster(seed);
+        verifySnapshotsDuringWrites(40);
+    }
+
+    @Test
+    void snapshotsOfADistantClientAreOfOneMomentWhileWritesRun() {
+        startCluster(1);
+        backupClient = cluster.createClient();
+        cluster.getNetwork().getInterface(backupClient.getId()).setDelay(SECOND * 3 / 10);
+        verifySnapshotsDuringWrites(3);
+    }
+
+    private void verifySnapshotsDuringWrites(int roundCount) {
         writeSequence(0);
         writeBatches(0);
         cluster.runFor(SECOND);
-        for (int round = 0; round < 40; round++) {
+        for (int round = 0; round < roundCount; round++) {
             int minimumNumber = acknowledgedNumber;
             List<CapturedArc> arcs = captureRoot();
             cluster.waitUntil("a later write", () -> acknowledgedNumber > minimumNumber + PARTITIONS.size());
@@ -130,6 +143,7 @@ class BackupCaptureTest {
     private void startCluster(long seed) {
         cluster = SimulatedCluster.start(Environment.create(seed, null), ClusterConfig.of(4, 2));
         client = cluster.createClient();
+        backupClient = client;
         // The client keeps its topology from before the splits.
         client.get(ROOT).awaitValue();
         for (String partition : PARTITIONS.subList(1, PARTITIONS.size())) {
@@ -157,8 +171,8 @@ class BackupCaptureTest {
     }
 
     private List<CapturedArc> captureRoot() {
-        Reply<List<CapturedArc>> reply =
-                client.captureInterval(Interval.ofSubtree(cluster.getInspector().getPosition(ROOT)));
+        Reply<List<CapturedArc>> reply = backupClient.captureInterval(
+                Interval.ofSubtree(cluster.getInspector().getPosition(ROOT)));
         assertThat(reply.awaitValue()).hasSameSizeAs(PARTITIONS);
         return reply.awaitValue();
     }

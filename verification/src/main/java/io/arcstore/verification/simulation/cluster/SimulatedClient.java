@@ -237,7 +237,7 @@ public final class SimulatedClient {
             case CONDITION_FAILED -> Outcome.CONDITION_FAILED;
             case NOT_FOUND -> Outcome.NOT_FOUND;
             case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
-            case STALE_EPOCH, NOT_OWNER, STALE_FLOOR, SPANS_ARCS ->
+            case STALE_EPOCH, NOT_OWNER, STALE_FLOOR, SPANS_ARCS, NO_READ_MEMORY ->
                 throw new AssertionError("a write ended with the internal code " + code);
             default -> Outcome.REFUSED;
         };

@@ -4,15 +4,19 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.routing.Page;
+import io.arcstore.routing.Subring;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads that need much memory or many slices. A small reply has 16 KiB here, a medium one 128 KiB, and a slice 256 steps. */
 class ExpensiveReadTest extends Scenario {
@@ -27,7 +31,6 @@ class ExpensiveReadTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("error codes of the readers.*UNAVAILABLE")
     void readersBeyondTheMemoryForResultsGetOverloaded() {
         client.setPadding(() -> 200 << 10);
         client.put(ORDERS + "/1", OLD_VALUE).awaitValue();
@@ -38,7 +41,6 @@ class ExpensiveReadTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("error codes after the split.*UNAVAILABLE")
     void mediumResultsOfUnevenPartitionsAreReadAsConcurrentlyAsBeforeTheSplit() {
         IntStream.range(0, 16)
                 .forEach(id -> client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue());
@@ -56,7 +58,6 @@ class ExpensiveReadTest extends Scenario {
 
     /** A page without documents but with a cursor would do. */
     @Test
-    @ExpectedFailure("error code of the shallow read.*UNAVAILABLE")
     void shallowReadAnswersAlthoughItCannotSkipAllDeepDocumentsWithinItsTimeout() {
         for (int start = 0; start < 10_000; start += 1000) {
             client.write(IntStream.range(start, start + 1000)
@@ -68,6 +69,50 @@ class ExpensiveReadTest extends Scenario {
         client.read(List.of(SubringQuery.ofDescendants(ORDERS, 2, 10, false))).awaitValue();
 
         assertThat(readOrders(1)).as("error code of the shallow read").containsOnlyNulls();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void cursorsOfAShallowReadYieldEachChildOnce(boolean isDescending, boolean isSplit) {
+        for (int start = 0; start < 10_000; start += 1000) {
+            client.write(IntStream.range(start, start + 1000)
+                            .mapToObj(
+                                    id -> Mutation.put(ORDERS + "/" + id + (id % 997 == 0 ? "" : "/detail"), OLD_VALUE))
+                            .toList())
+                    .awaitValue();
+        }
+        if (isSplit) {
+            splitBefore(ORDERS + "/4985");
+            cluster.awaitHealthy();
+        }
+        addDiskLatency(100 * MILLISECOND);
+
+        List<Page> pages = new ArrayList<>(List.of(readChildren(isDescending, null)));
+        while (pages.getLast().subrings().getFirst().cursor() != null) {
+            assertThat(pages).hasSizeLessThan(40);
+            pages.add(readChildren(
+                    isDescending, pages.getLast().subrings().getFirst().cursor()));
+        }
+
+        List<String> children = IntStream.rangeClosed(0, 10)
+                .mapToObj(index -> ORDERS + "/" + 997 * index)
+                .toList();
+        assertThat(pages)
+                .hasSizeGreaterThan(1)
+                .flatMap(page -> page.subrings().getFirst().documents())
+                .map(document -> document.getCoordinate().toString())
+                .isEqualTo(isDescending ? children.reversed() : children);
+    }
+
+    /** Bypasses the history, which cannot express a cursor that follows no document. */
+    private Page readChildren(boolean isDescending, String cursor) {
+        CompletableFuture<Page> page = new CompletableFuture<>();
+        Subring children = new Subring("", 1, 100, isDescending, null, null, cursor);
+        client.getProcess()
+                .getRouter()
+                .read(ORDERS, List.of(children), 5000 * MILLISECOND, page::complete, page::completeExceptionally);
+        cluster.waitUntil("the page", page::isDone);
+        return page.join();
     }
 
     private void addDiskLatency(long nanos) {

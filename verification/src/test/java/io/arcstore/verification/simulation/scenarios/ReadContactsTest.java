@@ -2,7 +2,6 @@ package io.arcstore.verification.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
@@ -32,7 +31,6 @@ class ReadContactsTest extends Scenario {
 
     /** Only the missing reply of the first coordinating node could name the partition, which the final result does not need. */
     @Test
-    @ExpectedFailure("nodes of the page.*could not find.*n[456]")
     void pageListsTheNodesThatAnAbandonedCoordinatorCalled() {
         createRemotePartition();
         client.getProcess().refusePartitionSteps();
@@ -49,7 +47,6 @@ class ReadContactsTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("nodes of the cursor page.*n[123]")
     void cursorPageContactsOnlyOwnersOfItsCoordinate() {
         IntStream.range(0, 120)
                 .forEach(id -> client.put(ORDERS + "/" + id, createValue(id)).awaitValue());
