@@ -1,5 +1,6 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.SavedFile;
@@ -33,9 +34,18 @@ public sealed interface RepairResponse extends Response {
             @OptionalField(1) @Nullable AppliedOutcomes outcomes)
             implements RepairResponse {}
 
-    /** A hash of the positions, versions and texts of the documents before {@code end}, and the last version of their arc. */
+    /**
+     * A hash of the positions, versions and texts of the documents before {@code end}, and the last version of their arc.
+     *
+     * @param extent that of the replica, or null from a release before 0.3.1
+     */
     @Tag(1301)
-    record Checksum(long hash, long lastVersion, long byteCount, Position end) implements RepairResponse {}
+    record Checksum(
+            long hash,
+            long lastVersion,
+            long byteCount,
+            Position end,
+            @OptionalField(1) @Nullable Extent extent) implements RepairResponse {}
 
     /** The documents that a node keeps without a replica are those of {@code appliedIndex} and {@code lastVersion}; 0 if unknown. */
     @Tag(50854)

@@ -126,7 +126,7 @@ final class ChecksumSource {
                 byteCount += document.getByteCount();
             }
         }
-        return new Checksum(hash.getAsLong(), state.lastVersion(), byteCount, end);
+        return new Checksum(hash.getAsLong(), state.lastVersion(), byteCount, end, extent);
     }
 
     private void releaseCapture(Capture capture) {

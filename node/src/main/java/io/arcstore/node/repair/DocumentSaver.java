@@ -9,6 +9,7 @@ import io.arcstore.node.store.BufferedStore;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scheduler;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.DocumentCursor;
 import io.arcstore.storage.api.SavedFiles;
@@ -16,9 +17,7 @@ import io.arcstore.storage.api.StoreView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Saves the documents and writes that a salvage is about to drop on this node. */
@@ -27,15 +26,16 @@ final class DocumentSaver {
 
     private final BufferedStore store;
     private final SavedFiles files;
-    private final Map<RepairRequest, List<Consumer<Response>>> respondersByRequest = new HashMap<>();
+    private final RequestDeduplicator deduplicator;
 
     interface FileTask {
         Response run() throws IOException;
     }
 
-    DocumentSaver(BufferedStore store, SavedFiles files) {
+    DocumentSaver(BufferedStore store, SavedFiles files, Scheduler scheduler) {
         this.store = store;
         this.files = files;
+        this.deduplicator = new RequestDeduplicator(scheduler);
     }
 
     /** Saves what the store holds: in a replica of any age, in a retained range, under a mark, or in a damaged table. */
@@ -44,7 +44,7 @@ final class DocumentSaver {
     }
 
     void saveIntervals(RepairRequest.SaveIntervals request, boolean isPending, Consumer<Response> responder) {
-        runOnce(
+        deduplicator.runOnce(
                 request,
                 responder,
                 callback -> store.readSnapshot(
@@ -53,7 +53,7 @@ final class DocumentSaver {
 
     /** Saves the affected mutations of {@code reader}, and then answers with its outcomes. */
     void saveMutations(RepairRequest.PrepareReplay request, UnappliedLogReader reader, Consumer<Response> responder) {
-        runOnce(
+        deduplicator.runOnce(
                 request,
                 responder,
                 callback -> store.computeOffLoop(
@@ -67,18 +67,6 @@ final class DocumentSaver {
 
     void listFiles(Consumer<Response> responder) {
         store.computeOffLoop(() -> runFileTask(() -> new RepairResponse.SavedFileList(files.listFiles())), responder);
-    }
-
-    /** A repetition of a request that is in progress gets its response, so that the records are not saved twice. */
-    private void runOnce(RepairRequest request, Consumer<Response> responder, Consumer<Consumer<Response>> task) {
-        List<Consumer<Response>> responders = respondersByRequest.computeIfAbsent(request, _ -> new ArrayList<>());
-        responders.add(responder);
-        if (responders.size() == 1) {
-            task.accept(response -> {
-                respondersByRequest.remove(request);
-                responders.forEach(waiting -> waiting.accept(response));
-            });
-        }
     }
 
     private Response appendDocuments(StoreView view, RepairRequest.SaveIntervals request, boolean isPending)

@@ -28,7 +28,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LoggedBatchParts {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoggedBatchParts.class);
-
-    /** An equal request within this time after a scan gets the response of that scan. */
-    private static final long RESPONSE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** Bounds the mutations in memory. Each such amount goes to files with the next higher id. */
     private static final long MAX_FILE_BYTES = 16 << 20;
@@ -66,7 +62,7 @@ final class LoggedBatchParts {
         this.replicas = replicas;
         this.logStore = logStore;
         this.files = files;
-        this.deduplicator = new RequestDeduplicator(context.scheduler(), RESPONSE_RETENTION_NANOS);
+        this.deduplicator = new RequestDeduplicator(context.scheduler());
     }
 
     void runMaintenance() {

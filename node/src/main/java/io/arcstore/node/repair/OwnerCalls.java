@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -97,7 +98,6 @@ final class OwnerCalls {
                 sourceIds,
                 (peerIds, onResponses) ->
                         callSources(replica, peerIds, createRead(state, intervals), _ -> false, onResponses),
-                IntervalSource::isLagRefusal,
                 scheduler.getNanos() + LAG_TIMEOUT_NANOS,
                 callback);
     }
@@ -112,7 +112,7 @@ final class OwnerCalls {
             Request read,
             Predicate<Response> isSufficient,
             Consumer<Map<String, Response>> callback) {
-        callNodes(peerIds, read, isSufficient, responses -> {
+        callNodes(peerIds, read, TIMEOUT_NANOS, isSufficient, responses -> {
             responses.replaceAll(
                     (peerId, response) -> IntervalSource.isLagRefusal(response) && isFormerOwner(replica, peerId)
                             ? IntervalSource.createEmptyContents()
@@ -139,29 +139,24 @@ final class OwnerCalls {
                 state.arc().id(), state.appliedIndex(), state.appliedTerm(), intervals, /* includesState= */ false);
     }
 
-    /**
-     * Calls this node too. {@code callback} gets the responses by node id. It repeats an unanswered request while its node is
-     * reachable, so that neither a lost message nor a paused owner costs the whole {@code timeoutNanos}.
-     */
+    /** Calls this node too. {@code callback} gets the responses by node id. */
     void callOwners(ArcReplica replica, Request request, long timeoutNanos, Consumer<Map<String, Response>> callback) {
-        repeatCalls(
+        callNodes(
                 Stream.concat(Stream.of(nodeId), listPeerIds(replica).stream()).toList(),
-                (nodeIds, onResponses) -> callNodes(nodeIds, request, _ -> false, onResponses),
-                response ->
-                        response instanceof Response.ErrorResponse error && error.code() == ErrorCode.OUTCOME_UNKNOWN,
-                scheduler.getNanos() + timeoutNanos,
+                request,
+                timeoutNanos,
+                _ -> false,
                 callback);
     }
 
     private void repeatCalls(
             List<String> nodeIds,
             BiConsumer<List<String>, Consumer<Map<String, Response>>> caller,
-            Predicate<Response> needsRepetition,
             long deadlineNanos,
             Consumer<Map<String, Response>> callback) {
         caller.accept(nodeIds, responses -> {
             List<String> remainingIds = nodeIds.stream()
-                    .filter(calledId -> needsRepetition.test(Objects.requireNonNull(responses.get(calledId))))
+                    .filter(calledId -> IntervalSource.isLagRefusal(Objects.requireNonNull(responses.get(calledId))))
                     .toList();
             if (remainingIds.isEmpty() || scheduler.getNanos() - deadlineNanos >= 0) {
                 callback.accept(responses);
@@ -169,7 +164,7 @@ final class OwnerCalls {
             }
             scheduler.schedule(
                     RETRY_NANOS,
-                    () -> repeatCalls(remainingIds, caller, needsRepetition, deadlineNanos, laterResponses -> {
+                    () -> repeatCalls(remainingIds, caller, deadlineNanos, laterResponses -> {
                         responses.putAll(laterResponses);
                         callback.accept(responses);
                     }));
@@ -189,6 +184,7 @@ final class OwnerCalls {
     private void callNodes(
             List<String> nodeIds,
             Request request,
+            long timeoutNanos,
             Predicate<Response> isSufficient,
             Consumer<Map<String, Response>> callback) {
         Map<String, Response> responses = new LinkedHashMap<>();
@@ -197,7 +193,8 @@ final class OwnerCalls {
         }
         for (String calledId : nodeIds) {
             Consumer<Response> collector = response -> {
-                if (responses.values().stream().anyMatch(isSufficient)) {
+                if (responses.containsKey(calledId)
+                        || responses.values().stream().anyMatch(isSufficient)) {
                     return;
                 }
                 responses.put(calledId, response);
@@ -205,12 +202,38 @@ final class OwnerCalls {
                     callback.accept(responses);
                 }
             };
-            if (calledId.equals(nodeId) || peers.getState(calledId).isReachable()) {
-                calls.call(calledId, request, TIMEOUT_NANOS, collector);
-            } else {
-                collector.accept(
-                        Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "node " + calledId + " is unreachable"));
+            callNode(calledId, request, timeoutNanos, () -> responses.containsKey(calledId), collector);
+        }
+    }
+
+    /**
+     * Repeats {@code request} every {@link #TIMEOUT_NANOS} while the node is reachable, so that neither a lost message nor a paused owner
+     * costs the whole {@code timeoutNanos}. The earlier calls stay open, because a slow owner answers none within that interval.
+     */
+    private void callNode(
+            String calledId,
+            Request request,
+            long timeoutNanos,
+            BooleanSupplier hasResponse,
+            Consumer<Response> collector) {
+        if (!calledId.equals(nodeId) && !peers.getState(calledId).isReachable()) {
+            collector.accept(Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "node " + calledId + " is unreachable"));
+            return;
+        }
+        boolean isLastCall = timeoutNanos <= TIMEOUT_NANOS;
+        calls.call(calledId, request, timeoutNanos, response -> {
+            if (isLastCall
+                    || !(response instanceof Response.ErrorResponse error
+                            && error.code() == ErrorCode.OUTCOME_UNKNOWN)) {
+                collector.accept(response);
             }
+        });
+        if (!isLastCall) {
+            scheduler.schedule(TIMEOUT_NANOS, () -> {
+                if (!hasResponse.getAsBoolean()) {
+                    callNode(calledId, request, timeoutNanos - TIMEOUT_NANOS, hasResponse, collector);
+                }
+            });
         }
     }
 

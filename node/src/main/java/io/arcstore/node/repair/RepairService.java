@@ -46,7 +46,7 @@ public final class RepairService {
         this.replicas = replicas;
         this.intervalSource = new IntervalSource(context, replicas, snapshotReceiver);
         this.checksumSource = new ChecksumSource(context, replicas);
-        this.saver = new DocumentSaver(context.store(), savedFiles);
+        this.saver = new DocumentSaver(context.store(), savedFiles, context.scheduler());
         OwnerCalls owners = new OwnerCalls(context, replicas);
         this.repairer = new DamageRepairer(
                 context.scheduler(),

@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +94,9 @@ final class ReplicaComparison {
             resolveMismatch(checksums, Checksum::hash, new Interval(start, first.end()));
             if (first.end().equals(state.arc().extent().interval().end())) {
                 resolveMismatch(checksums, Checksum::lastVersion, null);
+                if (checksums.stream().allMatch(checksum -> checksum.extent() != null)) {
+                    resolveMismatch(checksums, checksum -> Objects.requireNonNull(checksum.extent()), null);
+                }
                 context.counters().increment(Counter.COMPARED_ARCS);
                 callback.accept(new RepairResponse.Comparison(mismatchCount, unresolvedCount));
             } else {
@@ -128,8 +131,8 @@ final class ReplicaComparison {
     }
 
     private void resolveMismatch(
-            List<Checksum> checksums, ToLongFunction<Checksum> field, @Nullable Interval interval) {
-        List<Long> values = checksums.stream().mapToLong(field).boxed().toList();
+            List<Checksum> checksums, Function<Checksum, Object> field, @Nullable Interval interval) {
+        List<Object> values = checksums.stream().map(field).toList();
         if (values.stream().allMatch(values.getFirst()::equals)) {
             return;
         }

@@ -7,19 +7,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Gives the repetitions of a request the response of its first execution, so that they save no record twice. */
 final class RequestDeduplicator {
+    /** A request is executed again once its response is this old. */
+    private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final Scheduler scheduler;
-    private final long retentionNanos;
     private final Map<RepairRequest, List<Consumer<Response>>> respondersByRequest = new HashMap<>();
     private final Map<RepairRequest, Response> responsesByRequest = new HashMap<>();
 
-    /** A request is executed again once its response is {@code retentionNanos} old. */
-    RequestDeduplicator(Scheduler scheduler, long retentionNanos) {
+    RequestDeduplicator(Scheduler scheduler) {
         this.scheduler = scheduler;
-        this.retentionNanos = retentionNanos;
     }
 
     void runOnce(RepairRequest request, Consumer<Response> responder, Consumer<Consumer<Response>> task) {
@@ -34,7 +35,7 @@ final class RequestDeduplicator {
             task.accept(response -> {
                 respondersByRequest.remove(request);
                 responsesByRequest.put(request, response);
-                scheduler.schedule(retentionNanos, () -> responsesByRequest.remove(request));
+                scheduler.schedule(RETENTION_NANOS, () -> responsesByRequest.remove(request));
                 responders.forEach(waiting -> waiting.accept(response));
             });
         }

@@ -72,9 +72,8 @@ final class UnappliedLogReader {
             if (encoded.length > 0) {
                 Command command = Command.CODEC.decode(encoded);
                 UnappliedWrites.listWrites(command).forEach(this::addIfAffected);
-                if (command instanceof Command.RecordOutcomes record) {
-                    outcomes.addAll(record.outcomes());
-                } else if (command instanceof Command.SplitArc splitArc
+                outcomes.addAll(Command.listOutcomes(command));
+                if (command instanceof Command.SplitArc splitArc
                         && splitArc.split() instanceof Split.StripeSplit split
                         && index <= log.getCommitIndex()) {
                     Position stripeStart = findStripeStart(arcId, split);

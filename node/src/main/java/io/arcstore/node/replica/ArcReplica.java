@@ -235,14 +235,14 @@ public final class ArcReplica {
         }
         OutcomeTracker outcomes = applied.getOutcomes();
         long index = applied.getAppliedIndex();
-        if (outcomes.isLoggedThrough(index)) {
+        if (outcomes.canAcknowledgeThrough(index)) {
             callback.accept(outcome);
         } else {
             replicas.startTicking(this);
             outcomeWaiters.add(
-                    () -> outcomes.isLoggedThrough(index) || !raft.isLeader(),
+                    () -> outcomes.canAcknowledgeThrough(index) || !raft.isLeader(),
                     context.getNanos() + OUTCOME_TIMEOUT_NANOS,
-                    () -> callback.accept(outcomes.isLoggedThrough(index) ? outcome : UNLOGGED_OUTCOME));
+                    () -> callback.accept(outcomes.canAcknowledgeThrough(index) ? outcome : UNLOGGED_OUTCOME));
         }
     }
 
@@ -546,7 +546,7 @@ public final class ArcReplica {
             isPlacementOperationProposed = true;
             propose(
                     Entry.ALL_KEYS,
-                    new Command.SetFence(placement.desiredFence()),
+                    new Command.SetFence(placement.desiredFence(), List.of()),
                     _ -> isPlacementOperationProposed = false);
         } else if (split != null && split.epoch() > current.getArc().splitEpoch()) {
             isPlacementOperationProposed = true;

@@ -355,6 +355,7 @@ public final class ReplicaRegistry {
                     parentMachine.getKeyspace().cacheId());
             ArcStateMachine machine = new ArcStateMachine(context, childArc, keyspace);
             machine.getResults().inheritFrom(parentMachine.getResults());
+            machine.getOutcomes().inheritTransientOutcomes(parentMachine.getOutcomes());
             machine.loadSeals(parentMachine.getSeals().restrictTo(childArc.arc().extent()));
             machine.register(estimate);
             SplitOrigin origin = new SplitOrigin(parent.getArcId(), getPosition(childArc));

@@ -270,7 +270,10 @@ public final class ArcStateMachine {
                 }
                 case Command.AdvanceVersion advance -> advanceVersion(advance);
                 case Command.RecoverArc recovery -> applyRecovery(recovery);
-                case SetFence setFence -> applyFence(setFence.fence());
+                case SetFence setFence -> {
+                    outcomes.removeTransientOutcomes(setFence.outcomes());
+                    yield applyFence(setFence.fence());
+                }
                 case SplitArc splitArc -> applySplit(splitArc.split(), workingSet);
                 case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);
                 case PrepareTransaction prepare -> transactionRules.prepare(prepare, workingSet);

@@ -28,7 +28,16 @@ public sealed interface Command {
 
     /** Returns whether {@code command} is a write of one arc or its outcome, which change neither the arc nor a transaction. */
     static boolean isPlainWrite(@Nullable Command command) {
-        return command instanceof ApplyWrite || command instanceof RecordOutcomes;
+        return command instanceof ApplyWrite
+                || command instanceof RecordOutcomes
+                || !listOutcomes(command).isEmpty();
+    }
+
+    /** Returns the outcomes of earlier entries that {@code command} logs. */
+    static List<EntryOutcome> listOutcomes(@Nullable Command command) {
+        return command instanceof RecordOutcomes record
+                ? record.outcomes()
+                : command instanceof SetFence setFence ? setFence.outcomes() : List.of();
     }
 
     /**
@@ -39,9 +48,14 @@ public sealed interface Command {
     @Tag(52869)
     record ApplyWrite(long timeMillis, Request.Write write) implements Command {}
 
-    /** Sets the write fence. It has no effect while a transaction is open, and is then proposed again. */
+    /**
+     * Sets the write fence. It has no effect while a transaction is open, and is then proposed again.
+     *
+     * @param outcomes with {@link Fence#NONE}, they replace a {@link RecordOutcomes} before format version 5. Release 0.2.0 skips the
+     *     field, and applies such an entry without effect.
+     */
     @Tag(17372)
-    record SetFence(Fence fence) implements Command {}
+    record SetFence(Fence fence, @OptionalField(1) @Since(6) List<EntryOutcome> outcomes) implements Command {}
 
     /** Evicts the write results that have expired. With {@code isUrgent}, those of request ids expire sooner. */
     @Tag(32771)

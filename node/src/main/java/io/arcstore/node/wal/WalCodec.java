@@ -19,7 +19,7 @@ public final class WalCodec {
 
     private WalCodec() {}
 
-    static ByteBuf encode(WalRecord record) {
+    public static ByteBuf encode(WalRecord record) {
         return CODEC.encodeShared(new Envelope(ENVELOPE_MARKER, record));
     }
 

@@ -4,6 +4,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
 import io.arcstore.model.Topology;
+import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.protocol.Request;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.DiskImage;
@@ -67,17 +68,19 @@ final class DiskReplacer {
         if (cluster.getEnvironment().coverage().getCount("logs_damaged") == 0) {
             return;
         }
-        for (String nodeId : cluster.getNodeIds()) {
-            if (cluster.getInspector().listReplicas(nodeId).stream()
-                    .anyMatch(
-                            replica -> replica.getRaft().isBlockedByLogLoss() && hasEmptyReplica(replica.getArcId()))) {
-                cluster.getEnvironment().coverage().increment("log_losses_accepted");
-                // Like the command, it tells every node, because each must save its readable writes first.
-                cluster.getNodeIds()
-                        .forEach(calledId -> cluster.getOperator()
-                                .callNode(calledId, new Request.DeclareNodesLost(List.of(), true)));
-                break;
-            }
+        List<Long> blockedArcIds = cluster.getNodeIds().stream()
+                .flatMap(nodeId -> cluster.getInspector().listReplicas(nodeId).stream())
+                .filter(replica -> replica.getRaft().isBlockedByLogLoss())
+                .map(ArcReplica::getArcId)
+                .toList();
+        // An override applies to all arcs, so it would hide one that is blocked for another reason.
+        if (!blockedArcIds.isEmpty() && blockedArcIds.stream().allMatch(this::hasEmptyReplica)) {
+            cluster.getEnvironment().coverage().increment("log_losses_accepted");
+            // Like the command, it calls only the nodes that are running.
+            cluster.getNodes().stream()
+                    .filter(SimulatedNode::isRunning)
+                    .forEach(node -> cluster.getOperator()
+                            .callNode(node.getId(), new Request.DeclareNodesLost(List.of(), true)));
         }
         cluster.getEnvironment().events().schedule(3 * SECOND, this::acceptUnverifiableLosses);
     }

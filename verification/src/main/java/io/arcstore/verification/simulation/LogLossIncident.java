@@ -6,7 +6,10 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Placement;
 import io.arcstore.model.RootDepths;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.verification.history.Mutation;
@@ -30,6 +33,7 @@ import java.util.stream.Stream;
 /**
  * Cuts the power, and damages the logs of most nodes. A root without a reported arc must lose nothing. Every other root continues
  * from documents that were once written, with higher versions than any client has seen, and its readable lost puts are saved.
+ * A put that an owner has applied, and logged before its gap, is not lost.
  */
 final class LogLossIncident implements LossIncident {
     private final SimulatedCluster cluster;
@@ -37,6 +41,8 @@ final class LogLossIncident implements LossIncident {
     private final RandomSource random;
     private final StringBuilder readableLogs = new StringBuilder();
     private final IntervalSet reportedIntervals = new IntervalSet();
+    private final Map<ObservedDocument, String> intactPutOwnerIds = new HashMap<>();
+    private boolean isControllerReported;
     private List<Operation> earlierOperations = List.of();
     private final List<Operation> recoveredPuts = new ArrayList<>();
 
@@ -48,12 +54,20 @@ final class LogLossIncident implements LossIncident {
 
     @Override
     public void injectDamage() {
+        Map<String, List<ObservedDocument>> appliedPuts =
+                cluster.getNodeIds().stream().collect(Collectors.toMap(nodeId -> nodeId, this::listAppliedPuts));
         cluster.getNodes().forEach(SimulatedNode::cutPower);
         for (SimulatedNode node : cluster.getNodes()) {
             DiskImage image = node.copyDisk();
             int recordCount = image.getLogRecordCount();
-            if (recordCount > 0 && random.drawChance(0.9)) {
-                int startIndex = random.nextInt(recordCount);
+            int startIndex = recordCount > 0 && random.drawChance(0.9) ? random.nextInt(recordCount) : recordCount;
+            String logPrefix = image.withLostLogRecords(startIndex, recordCount).formatLog();
+            String logSuffix = image.withLostLogRecords(0, startIndex).formatLog();
+            // Only the last attempt of a write may have taken effect.
+            appliedPuts.getOrDefault(node.getId(), List.of()).stream()
+                    .filter(put -> logPrefix.contains(put.value()) && !logSuffix.contains(put.value()))
+                    .forEach(put -> intactPutOwnerIds.put(put, node.getId()));
+            if (startIndex < recordCount) {
                 int endIndex = startIndex + (int) random.drawLogUniform(1, recordCount - startIndex + 1);
                 cluster.getEnvironment()
                         .trace()
@@ -78,7 +92,7 @@ final class LogLossIncident implements LossIncident {
         cluster.awaitNoProblem(() -> {
             cluster.runFor(3 * SECOND);
             if (collectReportedArcs()) {
-                checker.allowLostCommits();
+                checker.allowLostCommits(this::isReportedArc);
                 cluster.getNodeIds()
                         .forEach(nodeId ->
                                 cluster.getOperator().callNode(nodeId, new Request.DeclareNodesLost(List.of(), true)));
@@ -132,6 +146,33 @@ final class LogLossIncident implements LossIncident {
         return history;
     }
 
+    /** Returns the acknowledged single puts that {@code nodeId} has applied, except in arcs that are moving away from it. */
+    private List<ObservedDocument> listAppliedPuts(String nodeId) {
+        List<ArcStateMachine> machines = new ArrayList<>();
+        for (ArcReplica replica : cluster.getInspector().listReplicas(nodeId)) {
+            Placement placement = cluster.getTopology().findPlacement(replica.getArcId());
+            ArcStateMachine machine = replica.findMachine();
+            if (machine != null
+                    && placement != null
+                    && placement.arc().owners().contains(nodeId)
+                    && placement.getTargetOwners().contains(nodeId)) {
+                machines.add(machine);
+            }
+        }
+        return listDocuments(cluster.getHistory().getOperations().stream()
+                        .filter(operation -> operation instanceof Operation.Write write
+                                && write.mutations().size() == 1
+                                && write.mutations().getFirst().kind() == Mutation.Kind.PUT)
+                        .toList())
+                .stream()
+                .filter(put -> machines.stream()
+                        .anyMatch(machine -> machine.getLastVersion() >= put.version()
+                                && machine.getArc()
+                                        .extent()
+                                        .contains(cluster.getInspector().getPosition(put.coordinate()))))
+                .toList();
+    }
+
     /** Returns whether a status reports an arc that waits for the override. */
     private boolean collectReportedArcs() {
         List<ReplicaStatus> blocked = cluster.getNodes().stream()
@@ -140,6 +181,7 @@ final class LogLossIncident implements LossIncident {
                 .toList();
         for (ReplicaStatus replica : blocked) {
             cluster.getEnvironment().coverage().increment("log_losses_reported");
+            isControllerReported |= replica.arc().id() == Arc.CONTROLLER_ID;
             // The other arcs wait for the controller, and recover within the same override.
             reportedIntervals.add(
                     replica.arc().id() == Arc.CONTROLLER_ID
@@ -147,6 +189,19 @@ final class LogLossIncident implements LossIncident {
                             : replica.arc().extent().interval());
         }
         return !blocked.isEmpty();
+    }
+
+    /** The topology can lack the child of a split that a reported arc has lost. */
+    private boolean isReportedArc(long arcId) {
+        if (arcId == Arc.CONTROLLER_ID) {
+            return isControllerReported;
+        }
+        Placement placement = cluster.getTopology().findPlacement(arcId);
+        return placement == null
+                ? cluster.getInspector().findLeader(arcId) == null
+                : !reportedIntervals
+                        .intersect(placement.arc().extent().interval())
+                        .isEmpty();
     }
 
     private boolean isInReportedRoot(String coordinate) {
@@ -179,6 +234,13 @@ final class LogLossIncident implements LossIncident {
                 .toList())) {
             Long version = recoveredVersions.get(put.coordinate());
             boolean isLost = version == null ? !mayBeDeleted(put.coordinate(), put.version()) : version < put.version();
+            if (intactPutOwnerIds.containsKey(put) && isInReportedRoot(put.coordinate())) {
+                cluster.getEnvironment().coverage().increment("puts_before_gap_checked");
+                if (isLost) {
+                    throw new AssertionError("the write of " + put
+                            + " is lost, although it precedes the gap in the log of " + intactPutOwnerIds.get(put));
+                }
+            }
             if (isLost && readableLogs.indexOf(put.value()) >= 0) {
                 cluster.getEnvironment().coverage().increment("saved_log_writes_checked");
                 if (!savedValues.contains(put.value())) {

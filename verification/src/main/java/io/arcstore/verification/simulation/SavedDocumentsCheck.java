@@ -15,12 +15,19 @@ import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Checks that a salvage empties a range only after each owner has saved the documents of it that it can read, in its store or its log (P9). */
 final class SavedDocumentsCheck {
     private final SimulatedCluster cluster;
     private final List<Copy> readableCopies = new ArrayList<>();
+
+    /** Whether the owner was running at any repetition of the request. */
+    private final Map<Save, Boolean> wasRunningBySave = new HashMap<>();
+
+    private record Save(String nodeId, long arcId, long fileId, List<Interval> intervals) {}
 
     private record Copy(SimulatedNode node, Position position, String json) {
         Copy(SimulatedNode node, Position position, byte[] json) {
@@ -37,13 +44,26 @@ final class SavedDocumentsCheck {
         if (envelope.message() instanceof PeerMessage.Call call
                 && call.request() instanceof RepairRequest.SaveIntervals request) {
             for (String nodeId : listOwners(request.arcId())) {
-                // The request fails then, and the salvage empties nothing.
-                if (!cluster.getNode(nodeId).isRunning()) {
+                boolean isRunning = cluster.getNode(nodeId).isRunning();
+                wasRunningBySave.merge(
+                        new Save(nodeId, request.arcId(), request.fileId(), request.intervals()),
+                        isRunning,
+                        Boolean::logicalOr);
+                if (!isRunning) {
                     continue;
                 }
                 request.intervals()
                         .forEach(interval -> addCopies(cluster.getNode(nodeId), request.keyPrefix(), interval));
                 addLoggedCopies(cluster.getNode(nodeId), request);
+            }
+        } else if (envelope.message() instanceof PeerMessage.Call call
+                && call.request() instanceof RepairRequest.PrepareReplay request) {
+            for (String nodeId : listOwners(request.arcId())) {
+                if (!wasRunningBySave.getOrDefault(
+                        new Save(nodeId, request.arcId(), request.fileId(), request.lostIntervals()), true)) {
+                    throw new AssertionError("a salvage of arc " + request.arcId()
+                            + " continues without the copy of the stopped owner " + nodeId);
+                }
             }
         }
     }

@@ -13,6 +13,7 @@ class LossSimulationTest {
             "saved_copies_checked",
             "salvages_under_faults",
             "log_losses_reported",
+            "puts_before_gap_checked",
             "node_splits",
             "node_cross_arc_writes",
             "node_sealed_scans_skipped");

@@ -13,6 +13,7 @@ import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** All checks of one cluster. A violation throws an {@link AssertionError} from whichever call advances the time. */
 public final class ClusterChecker {
@@ -53,11 +54,16 @@ public final class ClusterChecker {
         return checker;
     }
 
-    /** Lets the cluster lose the entries that are committed so far, because an operator is about to accept that. */
+    /** Lets the arcs that have no leader lose their committed entries, because an operator is about to accept that. */
     public void allowLostCommits() {
-        consensusMonitor.forgetCommittedEntries();
-        durabilityMonitor.forgetPromises();
-        writeMonitor.forgetFencedVersions();
+        allowLostCommits(arcId -> cluster.getInspector().findLeader(arcId) == null);
+    }
+
+    /** Lets the arcs whose id passes {@code isDamaged} lose the entries that are committed so far. */
+    public void allowLostCommits(LongPredicate isDamaged) {
+        consensusMonitor.forgetCommittedEntries(isDamaged);
+        durabilityMonitor.forgetPromises(isDamaged);
+        writeMonitor.forgetFencedVersions(isDamaged);
     }
 
     /** Waits until the cluster is healthy and its replicas are identical. No fault or load may be active. */

@@ -5,6 +5,7 @@ import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /** Checks on the wire that a term has one leader, and that all leaders agree on every committed entry. */
 final class ConsensusMonitor {
@@ -21,8 +22,8 @@ final class ConsensusMonitor {
         return messageCount;
     }
 
-    void forgetCommittedEntries() {
-        committedTerms.clear();
+    void forgetCommittedEntries(LongPredicate isDamaged) {
+        committedTerms.keySet().removeIf(index -> isDamaged.test(index.arcId()));
     }
 
     void observeMessage(Envelope envelope) {

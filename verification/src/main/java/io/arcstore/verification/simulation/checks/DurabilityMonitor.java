@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,8 @@ final class DurabilityMonitor {
         this.cluster = cluster;
     }
 
-    void forgetPromises() {
-        nodes.clear();
+    void forgetPromises(LongPredicate isDamaged) {
+        nodes.values().forEach(promises -> promises.promisesByArcId.keySet().removeIf(isDamaged::test));
     }
 
     void observeMessage(Envelope envelope) {

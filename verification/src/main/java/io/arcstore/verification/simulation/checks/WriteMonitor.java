@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Checks that no write passes a successful drain (P4), and that none is accepted on a superseded epoch (P6). */
 final class WriteMonitor {
@@ -74,8 +75,8 @@ final class WriteMonitor {
         cluster.getEnvironment().events().schedule(POLL_INTERVAL_NANOS, this::pollFences);
     }
 
-    void forgetFencedVersions() {
-        fencedVersions.clear();
+    void forgetFencedVersions(LongPredicate isDamaged) {
+        fencedVersions.keySet().removeIf(fence -> isDamaged.test(fence.arcId()));
     }
 
     void observeMessage(Envelope envelope) {

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The immutable content of a data directory. */
@@ -38,5 +39,9 @@ public final class DiskImage {
         List<byte[]> records = new ArrayList<>(logRecords);
         Collections.fill(records.subList(startIndex, endIndex), LOST_RECORD);
         return new DiskImage(records, storeContent);
+    }
+
+    public DiskImage withMappedLogRecords(UnaryOperator<byte[]> mapper) {
+        return new DiskImage(logRecords.stream().map(mapper).toList(), storeContent);
     }
 }

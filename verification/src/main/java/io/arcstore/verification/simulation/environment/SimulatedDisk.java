@@ -18,6 +18,7 @@ public final class SimulatedDisk {
     private final SimulatedLogStore log;
     private final SimulatedDocumentStore store;
     private long maxLatencyNanos = HEALTHY_MAX_LATENCY_NANOS;
+    private long addedFlushLatencyNanos;
     private long addedLatencyNanos;
     private long storeBytesPerSecond;
     private long storeIdleNanos;
@@ -59,6 +60,11 @@ public final class SimulatedDisk {
     /** Makes every operation take {@code nanos} longer. */
     public void setAddedLatency(long nanos) {
         addedLatencyNanos = nanos;
+    }
+
+    /** Delays each flush of the store by {@code nanos}, and none of its writes. */
+    public void setAddedFlushLatency(long nanos) {
+        addedFlushLatencyNanos = nanos;
     }
 
     /** Limits the rate at which the document store writes documents; 0 removes the limit. */
@@ -126,8 +132,11 @@ public final class SimulatedDisk {
     }
 
     void completeStoreSync(Runnable completion) {
+        Runnable finish = () -> finishSync(completion);
+        long addedNanos = addedFlushLatencyNanos;
         storeCompletions.post(
-                enqueueOperations(4 * OPERATIONS_PER_SYNC) + 4 * drawLatency(), () -> finishSync(completion));
+                enqueueOperations(4 * OPERATIONS_PER_SYNC) + 4 * drawLatency(),
+                addedNanos == 0 ? finish : () -> loop.schedule(addedNanos, finish));
     }
 
     void completeStoreWrite(long documentBytes, Runnable completion) {

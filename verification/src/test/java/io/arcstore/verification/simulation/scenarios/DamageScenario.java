@@ -6,7 +6,9 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.SimulatedDocumentStore;
 import java.util.List;
@@ -59,5 +61,23 @@ abstract class DamageScenario extends OutcomeScenario {
 
     static String getOrder(int index) {
         return ORDERS + "/" + index;
+    }
+
+    final void awaitRepair() {
+        OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
+        cluster.waitUntil(
+                "no owner is damaged",
+                () -> OWNERS.stream().noneMatch(nodeId -> getStore(nodeId).isDamaged()));
+        checker.awaitConvergence();
+    }
+
+    final Reply<Page> readOrders() {
+        return client.read(List.of(SubringQuery.ofDescendants(ORDERS, 1, 100, false)));
+    }
+
+    static List<String> listValues(int startIndex, int endIndex) {
+        return IntStream.range(startIndex, endIndex)
+                .mapToObj(Scenario::createValue)
+                .toList();
     }
 }

@@ -79,6 +79,29 @@ class EmptyReplicaTermTest extends Scenario {
         appends.release();
     }
 
+    /** Unlike that of a recovery, the term of an ordinary election is in no slice of the log. */
+    @Test
+    void voterKeepsTheTermOfAnOrdinaryElectionAcrossAProcessRestart() {
+        long previousTerm = getRaftLog("n1").getCurrentTerm();
+        MessageHold appends = holdMessages(
+                envelope -> envelope.message() instanceof PeerMessage.Consensus(long arcId, RaftMessage.Append append)
+                        && arcId == ARC_ID
+                        && append.term() > previousTerm);
+        cluster.getNode("n1").kill();
+        awaitHeldMessage(appends);
+        String voterId = appends.getHeldMessages().getFirst().senderId().equals("n2") ? "n3" : "n2";
+        holdMessages(envelope -> envelope.message() instanceof PeerMessage.Consensus);
+        cluster.runFor(SECOND);
+        long expectedTerm = getRaftLog(voterId).getCurrentTerm();
+
+        cluster.getNode(voterId).kill();
+        cluster.getNode(voterId).start();
+
+        assertThat(getRaftLog(voterId).getCurrentTerm())
+                .as("the term after the restart")
+                .isEqualTo(expectedTerm);
+    }
+
     private List<Long> listOwnerTerms() {
         return OWNERS.stream()
                 .map(nodeId -> getRaftLog(nodeId).getCurrentTerm())

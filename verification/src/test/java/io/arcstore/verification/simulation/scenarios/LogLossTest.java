@@ -12,7 +12,6 @@ import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -60,24 +59,19 @@ class LogLossTest extends Scenario {
 
     @Test
     void acceptedLossSavesTheWritesAfterTheLostEntry() {
-        Map<String, Integer> startIndexes = countLogRecords();
+        Map<String, Integer> startIndexes = countLogRecords(OWNERS);
         MessageHold acknowledgements = holdMessagesTo("n1", RaftMessage.AppendAccepted.class);
         String lostValue = createValue(0);
         client.put(BILLING, lostValue);
         cluster.runFor(200 * MILLISECOND);
-        Map<String, Integer> endIndexes = countLogRecords();
+        Map<String, Integer> endIndexes = countLogRecords(OWNERS);
         client.put(PROFILE, OLD_VALUE);
         client.put(ORDERS, OLD_VALUE);
         cluster.runFor(200 * MILLISECOND);
         client.put(PROFILE, NEW_VALUE);
         client.delete(ORDERS).awaitCompletion();
         cluster.runFor(2 * SECOND);
-        restartNodes(
-                OWNERS,
-                () -> OWNERS.stream()
-                        .map(cluster::getNode)
-                        .forEach(node -> node.restoreDisk(node.copyDisk()
-                                .withLostLogRecords(startIndexes.get(node.getId()), endIndexes.get(node.getId())))));
+        restartWithLostLogRecords(startIndexes, endIndexes);
         acknowledgements.stopCapturing();
         cluster.waitUntil("a checkpoint has deleted the entries", () -> getCounter("n1", "checkpoints") > 0);
 
@@ -200,10 +194,10 @@ class LogLossTest extends Scenario {
 
     /** Writes the profile, and restarts the owners with the records of that write damaged on {@code damagedIds}. */
     private void loseWrite(List<String> damagedIds, boolean isLastDiskEmpty) {
-        Map<String, Integer> startIndexes = countLogRecords();
+        Map<String, Integer> startIndexes = countLogRecords(OWNERS);
         var write = client.put(PROFILE, NEW_VALUE);
         cluster.runFor(200 * MILLISECOND);
-        Map<String, Integer> endIndexes = countLogRecords();
+        Map<String, Integer> endIndexes = countLogRecords(OWNERS);
         write.awaitCompletion();
         cluster.runFor(2 * SECOND);
         restartNodes(OWNERS, () -> {
@@ -215,12 +209,5 @@ class LogLossTest extends Scenario {
                                 : node.copyDisk().withLostLogRecords(startIndexes.get(nodeId), endIndexes.get(nodeId)));
             }
         });
-    }
-
-    private Map<String, Integer> countLogRecords() {
-        Map<String, Integer> counts = new HashMap<>();
-        OWNERS.forEach(
-                nodeId -> counts.put(nodeId, cluster.getNode(nodeId).copyDisk().getLogRecordCount()));
-        return counts;
     }
 }

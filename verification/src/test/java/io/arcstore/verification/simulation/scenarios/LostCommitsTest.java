@@ -230,12 +230,7 @@ class LostCommitsTest extends OutcomeScenario {
         putValue(PROFILE + "/1", 3);
         cluster.runFor(200 * MILLISECOND);
         OWNERS.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
-        restartNodes(
-                OWNERS,
-                () -> OWNERS.stream()
-                        .map(cluster::getNode)
-                        .forEach(node -> node.restoreDisk(node.copyDisk()
-                                .withLostLogRecords(startIndexes.get(node.getId()), endIndexes.get(node.getId())))));
+        restartWithLostLogRecords(startIndexes, endIndexes);
         chunks.stopCapturing();
         acceptLogLoss();
         putValue(PROFILE + "/1", 4);
@@ -348,20 +343,9 @@ class LostCommitsTest extends OutcomeScenario {
         putValue(PROFILE, 2);
     }
 
+    /** n3 retains the range without a copy, as release 0.3.0 does. The script deletes it as release 0.2.0 does at its start. */
     @Test
     void retainedRangeThatARollbackDeletesIsSavedByAnOverride() {
-        assertRangeIsSavedAfterRollback(true);
-    }
-
-    @Test
-    @ExpectedFailure("the saved values")
-    void retainedRangeSurvivesARollbackBeforeItsCopyIsComplete() {
-        assertRangeIsSavedAfterRollback(false);
-    }
-
-    /** The script deletes the documents as release 0.2.0 does at its start. */
-    private void assertRangeIsSavedAfterRollback(boolean isCopyComplete) {
-        cluster.getNode("n3").getSavedFiles().setFailing(!isCopyComplete);
         MessageHold childChunks = splitWithoutThirdOwner();
         cluster.getNode("n3").start();
         cluster.waitUntil("n3 has skipped the split", () -> getCounter("n3", "snapshots_installed") > 0);
@@ -374,7 +358,6 @@ class LostCommitsTest extends OutcomeScenario {
                 .getStore()
                 .write(List.of(new StoreOperation.DeleteDocument(-1, 0, inspector.getPosition(PROFILE))), () -> {});
         restartThirdOwnerAfterFlush();
-        cluster.getNode("n3").getSavedFiles().setFailing(false);
         callNode("n3", new Request.DeclareNodesLost(List.of(), true));
         storeVersionOnOwners(cluster.getTopology().getCluster().getVersion());
         restartThirdOwnerAfterFlush();
@@ -451,13 +434,6 @@ class LostCommitsTest extends OutcomeScenario {
                     cluster.getNode(nodeId)
                             .restoreDisk(image.withLostLogRecords(startIndex, image.getLogRecordCount()));
                 }));
-    }
-
-    private Map<String, Integer> countLogRecords(List<String> nodeIds) {
-        return nodeIds.stream()
-                .collect(Collectors.toMap(
-                        nodeId -> nodeId,
-                        nodeId -> cluster.getNode(nodeId).copyDisk().getLogRecordCount()));
     }
 
     /** Returns the version of the lost put. The power cut deletes the watermarks, so no owner knows that its disk is old. */

@@ -46,6 +46,7 @@ enum PlantedBug implements Runnable {
     SKIP_SINGLE_PARTITION_PROBE,
     DELETE_BY_STALE_TOPOLOGY,
     FORGET_TERM_OF_EMPTY_REPLICA,
+    FORGET_TERM_WITHOUT_ENTRIES,
     FORGET_TERM_OF_DISCARDED_LOG,
     TRUST_OLD_DISK,
     SKIP_WATERMARK_CHECK,
@@ -123,7 +124,8 @@ enum PlantedBug implements Runnable {
             case DROP_DISCONNECTED_WRITES -> List.of(replaceCalls("node.repair.DisconnectedWrites", "noneMatch", 1));
             case REEVALUATE_DECIDED_WRITE ->
                 List.of(redirectCalls("node.state.WorkingSet", "evaluateDecidedWrites", "evaluateWrites"));
-            case ACKNOWLEDGE_UNLOGGED_OUTCOME -> List.of(replaceCalls("node.replica.ArcReplica", "isLoggedThrough", 1));
+            case ACKNOWLEDGE_UNLOGGED_OUTCOME ->
+                List.of(replaceCalls("node.replica.ArcReplica", "canAcknowledgeThrough", 1));
             case SALVAGE_WITH_OUTDATED_LOG -> List.of(replaceCalls("node.repair.ArcSalvage$Attempt", "isAfter", 0));
             case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("routing.ReadAttempt", "lastVersion", 0L));
@@ -145,6 +147,8 @@ enum PlantedBug implements Runnable {
                 List.of(
                         replaceCalls("raft.RaftLog", "observeTerm", 0),
                         replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
+            case FORGET_TERM_WITHOUT_ENTRIES ->
+                List.of(replaceCalls("node.lifecycle.ReplicaHistory", "observeTerm", 0));
             case FORGET_TERM_OF_DISCARDED_LOG -> List.of(replaceCalls("raft.RaftLog", "observeTerm", 0));
             case TRUST_OLD_DISK ->
                 // A peer would otherwise refuse the process before the scenario can show the loss.
@@ -176,6 +180,7 @@ enum PlantedBug implements Runnable {
             case VOTE_FROM_OLD_DISK, RECOVER_WITHOUT_CONTROLLER -> "was committed with term|expected: UNAVAILABLE";
             case TRUST_OLD_DISK, SKIP_WATERMARK_CHECK -> "was committed with term|expected: UNAVAILABLE";
             case REPEAT_VALIDATION_OF_EARLIER_TERM -> "the validated version";
+            case FORGET_TERM_WITHOUT_ENTRIES -> "the term after the restart";
             case FORGET_TERM_OF_DISCARDED_LOG -> "the term of the successor log";
             case TRUST_UNSYNCED_TERM -> "the incarnation id";
             case IGNORE_LOST_ENTRIES -> "expected: UNAVAILABLE";
@@ -210,7 +215,7 @@ enum PlantedBug implements Runnable {
             case SALVAGE_OVERWRITTEN_DOCUMENT -> "expected: null";
             case SALVAGE_ONLY_FIRST_REPLY -> "expected: 0L";
             case SALVAGE_WITHOUT_UNREACHABLE_OWNER -> "expected: UNAVAILABLE";
-            case SALVAGE_WITHOUT_FREEZING -> "whether n2 is frozen";
+            case SALVAGE_WITHOUT_FREEZING -> "the document that was put during the salvage";
             case SALVAGE_WITHOUT_SAVING, DROP_DISCONNECTED_WRITES -> "but was: \\[]";
             case REEVALUATE_DECIDED_WRITE -> "out of bounds|OutOfBounds";
             case DELETE_BY_STALE_TOPOLOGY -> "the deleted replicas|has lost the acknowledged entry";
@@ -232,25 +237,32 @@ enum PlantedBug implements Runnable {
                         new SkippedSplitTest(), setup.andThen(SkippedSplitTest::moveOfTheParentKeepsTheLastIntactCopy));
             }
             case DELETE_BEFORE_SNAPSHOT_ENDS ->
-                runDamageScript(DamageTest::laggingReplicaKeepsItsDocumentsUntilASnapshotIsComplete);
-            case DELETE_RETAINED_RANGE_WITH_MARK -> runDamageScript(DamageTest::acceptedLossSavesARetainedRange);
+                runDamageScript(new DamageTest(), DamageTest::laggingReplicaKeepsItsDocumentsUntilASnapshotIsComplete);
+            case DELETE_RETAINED_RANGE_WITH_MARK ->
+                runDamageScript(new ArcSalvageTest(), ArcSalvageTest::acceptedLossSavesARetainedRange);
             case DROP_LOG_IN_REBUILD ->
-                runDamageScript(DamageTest::rebuiltReplicaKeepsTheEntriesThatItAcknowledgedAfterTheSnapshot);
+                runDamageScript(
+                        new DamageTest(), DamageTest::rebuiltReplicaKeepsTheEntriesThatItAcknowledgedAfterTheSnapshot);
             case SALVAGE_OLDER_REPLICA ->
-                runDamageScript(DamageTest::salvageStartsFromTheOwnerThatHasAppliedASinglePatch);
+                runDamageScript(
+                        new ArcSalvageTest(), ArcSalvageTest::salvageStartsFromTheOwnerThatHasAppliedASinglePatch);
             case ACKNOWLEDGE_UNLOGGED_OUTCOME ->
                 runReplayScript(test -> test.batchWithoutALoggedOutcomeIsSavedAndReportedAsUnknown(false));
             case SALVAGE_WITH_OUTDATED_LOG ->
                 runReplayScript(ReplayAfterLossTest::salvageByALaggingOwnerTakesTheOutcomesFromTheOthers);
             case SALVAGE_OVERWRITTEN_DOCUMENT ->
-                runDamageScript(DamageTest::salvageTakesNoDocumentThatItsSourceHasYetToOverwrite);
-            case SALVAGE_ONLY_FIRST_REPLY -> runDamageScript(DamageTest::salvageCopiesAnIntervalThatExceedsOneReply);
+                runDamageScript(
+                        new ArcSalvageTest(), ArcSalvageTest::salvageTakesNoDocumentThatItsSourceHasYetToOverwrite);
+            case SALVAGE_ONLY_FIRST_REPLY ->
+                runDamageScript(new ArcSalvageTest(), ArcSalvageTest::salvageCopiesAnIntervalThatExceedsOneReply);
             case SALVAGE_WITHOUT_UNREACHABLE_OWNER ->
-                runDamageScript(test -> test.lossIsNotAcceptedWhileAnOwnerIsUnreachable(false));
+                runDamageScript(new ArcSalvageTest(), test -> test.lossIsNotAcceptedWhileAnOwnerIsUnreachable(false));
             case SALVAGE_WITHOUT_FREEZING ->
-                runDamageScript(DamageTest::otherOwnersStayFrozenAcrossARestartUntilTheyHaveTheSalvagedReplica);
+                runDamageScript(new ArcSalvageTest(), ArcSalvageTest::putDuringASalvageIsNotEmptied);
             case SALVAGE_WITHOUT_SAVING ->
-                runDamageScript(DamageTest::acceptedLossSavesTheDocumentsOfAnOwnerThatIsBehindTheRetainedLog);
+                runDamageScript(
+                        new ArcSalvageTest(),
+                        ArcSalvageTest::acceptedLossSavesTheDocumentsOfAnOwnerThatIsBehindTheRetainedLog);
             case DROP_DISCONNECTED_WRITES ->
                 runScript(new LogLossTest(), LogLossTest::acceptedLossSavesTheWritesAfterTheLostEntry);
             case REEVALUATE_DECIDED_WRITE ->
@@ -323,6 +335,10 @@ enum PlantedBug implements Runnable {
             case FORGET_TERM_OF_EMPTY_REPLICA ->
                 runScript(
                         new EmptyReplicaTermTest(), EmptyReplicaTermTest::emptyReplicaKeepsItsStoredTermAcrossARestart);
+            case FORGET_TERM_WITHOUT_ENTRIES ->
+                runScript(
+                        new EmptyReplicaTermTest(),
+                        EmptyReplicaTermTest::voterKeepsTheTermOfAnOrdinaryElectionAcrossAProcessRestart);
             case FORGET_TERM_OF_DISCARDED_LOG ->
                 runScript(new EmptyReplicaTermTest(), EmptyReplicaTermTest::successorOfADiscardedLogKeepsItsTerm);
             case TRUST_OLD_DISK ->
@@ -359,8 +375,8 @@ enum PlantedBug implements Runnable {
         scenario.checkCluster();
     }
 
-    private static void runDamageScript(Consumer<DamageTest> script) {
-        runScript(new DamageTest(), test -> {
+    private static <T extends DamageScenario> void runDamageScript(T scenario, Consumer<T> script) {
+        runScript(scenario, test -> {
             test.storeOrders();
             script.accept(test);
         });

@@ -9,10 +9,15 @@ import io.arcstore.model.Position;
 import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.node.wal.ReplicaId;
+import io.arcstore.node.wal.WalCodec;
+import io.arcstore.node.wal.WalRecord;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
@@ -22,6 +27,8 @@ import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
+import io.arcstore.verification.simulation.environment.SimulatedNode;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -362,6 +369,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
         write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
         Reply<Long> refused = write(Mutation.check(LOST_ORDER).withIfAbsent(), Mutation.put(PROFILE, createValue(1)));
         assertThat(awaitErrorCode(refused)).isEqualTo(ErrorCode.CONDITION_FAILED);
+        removeTransientOutcomesFromLogs();
 
         crashAndDamageOwners();
         finalizeUpgradeOnOwners();
@@ -372,13 +380,30 @@ class ReplayAfterLossTest extends OutcomeScenario {
         assertThat(listSavedValues("n1")).contains(NEW_VALUE);
     }
 
-    /** The disks equal those after a refusal of the batch; see journal/outcomes-before-finalization.md. */
     @Test
-    @ExpectedFailure("the put of the acknowledged batch")
     void acknowledgedBatchFromBeforeTheFinalizationKeepsItsEffects() {
         disableOutcomeLogging();
         write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
+        Reply<Long> refused = write(Mutation.check(LOST_ORDER).withIfAbsent(), Mutation.put(BILLING, NEW_VALUE));
+        assertThat(awaitErrorCode(refused)).isEqualTo(ErrorCode.CONDITION_FAILED);
 
+        assertProfileSurvivesSalvage();
+
+        assertThat(client.awaitJson(BILLING)).isNull();
+    }
+
+    /** The disks equal those after a refusal of the batch; see journal/outcomes-before-finalization.md. */
+    @Test
+    @ExpectedFailure("the put of the acknowledged batch")
+    void batchThatALeaderOfFormatVersion4HasAcknowledgedKeepsItsEffects() {
+        disableOutcomeLogging();
+        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
+        removeTransientOutcomesFromLogs();
+
+        assertProfileSurvivesSalvage();
+    }
+
+    private void assertProfileSurvivesSalvage() {
         crashAndDamageOwners();
         finalizeUpgradeOnOwners();
         acceptLoss("n1");
@@ -396,6 +421,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
         write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
         cluster.runFor(SECOND);
         finalizeUpgradeOnOwners();
+        removeTransientOutcomesFromLogs();
 
         crashAndDamageOwners();
         OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
@@ -448,8 +474,44 @@ class ReplayAfterLossTest extends OutcomeScenario {
         acceptLoss("n1");
     }
 
+    /** Cuts the power of the owners, and leaves their logs as a leader of release 0.2.0 writes them. */
+    private void removeTransientOutcomesFromLogs() {
+        for (String nodeId : OWNERS) {
+            SimulatedNode node = cluster.getNode(nodeId);
+            getDisk(nodeId).dropAllUnsyncedWritesOnCrash();
+            node.cutPower();
+            node.restoreDisk(node.copyDisk().withMappedLogRecords(ReplayAfterLossTest::removeTransientOutcomes));
+        }
+    }
+
+    private static byte[] removeTransientOutcomes(byte[] record) {
+        if (!(WalCodec.decode(record) instanceof WalRecord.EntriesAppended(ReplicaId id, LogSlice slice))) {
+            return record;
+        }
+        List<Entry> entries = slice.entries().stream()
+                .map(entry -> entry.command().length > 0
+                                && Command.CODEC.decode(entry.command()) instanceof Command.SetFence setFence
+                        ? new Entry(
+                                entry.term(),
+                                entry.key(),
+                                Command.CODEC.encode(new Command.SetFence(setFence.fence(), List.of())),
+                                null)
+                        : entry)
+                .toList();
+        return ByteBufUtil.getBytes(WalCodec.encode(new WalRecord.EntriesAppended(
+                id,
+                new LogSlice(
+                        slice.previousIndex(),
+                        slice.previousTerm(),
+                        entries,
+                        slice.commitIndex(),
+                        slice.currentTerm()))));
+    }
+
     private void crashAndDamageOwners() {
-        OWNERS.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
+        OWNERS.stream()
+                .filter(nodeId -> cluster.getNode(nodeId).isRunning())
+                .forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
         restartNodes(OWNERS);
         Interval interval = Interval.ofDocument(inspector.getPosition(LOST_ORDER));
         OWNERS.forEach(nodeId -> getDisk(nodeId).getStore().injectDamage(0, interval));

@@ -2,6 +2,7 @@ package io.arcstore.verification.simulation.scenarios;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Interval;
@@ -52,6 +53,23 @@ class ReplayedSplitTest extends Scenario {
         assertThat(inspector.listReplicas("n3"))
                 .hasSize(SPLIT_COUNT + 1)
                 .allMatch(replica -> replica.findMachine() != null);
+    }
+
+    @Test
+    void suspendedParentCatchesUpAndKeepsTheWritesOfTheChildArcs() {
+        restartWithDamage(getBill(1));
+        awaitRebuild();
+
+        assertThat(inspector.listReplicas("n3"))
+                .hasSize(SPLIT_COUNT + 1)
+                .allMatch(replica -> replica.findMachine() != null);
+        assertThat(getDisk("n3")
+                        .getStore()
+                        .getDocuments()
+                        .findDocument(0, inspector.getPosition(ORDERS + "/0"))
+                        .json())
+                .asString(UTF_8)
+                .isEqualTo(NEW_VALUE);
     }
 
     @Test

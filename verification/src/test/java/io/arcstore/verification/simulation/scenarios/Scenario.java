@@ -28,6 +28,8 @@ import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -189,6 +191,23 @@ abstract class Scenario {
 
     final void restartNodes(List<String> nodeIds) {
         restartNodes(nodeIds, () -> {});
+    }
+
+    final Map<String, Integer> countLogRecords(List<String> nodeIds) {
+        Map<String, Integer> recordCounts = new TreeMap<>();
+        nodeIds.forEach(nodeId ->
+                recordCounts.put(nodeId, cluster.getNode(nodeId).copyDisk().getLogRecordCount()));
+        return recordCounts;
+    }
+
+    /** Restarts each node of {@code startIndexes} without its log records between two results of {@link #countLogRecords}. */
+    final void restartWithLostLogRecords(Map<String, Integer> startIndexes, Map<String, Integer> endIndexes) {
+        restartNodes(
+                List.copyOf(startIndexes.keySet()),
+                () -> startIndexes.forEach((nodeId, startIndex) -> {
+                    SimulatedNode node = cluster.getNode(nodeId);
+                    node.restoreDisk(node.copyDisk().withLostLogRecords(startIndex, endIndexes.get(nodeId)));
+                }));
     }
 
     /** Splits before {@code coordinate}, waits until the topology shows that, and returns the id of the new arc. */

@@ -1,14 +1,21 @@
 package io.arcstore.verification.simulation.scenarios;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.node.state.ArcState;
+import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.protocol.wire.Codec;
 import io.arcstore.storage.api.StoreOperation;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +31,35 @@ class ScrubTest extends DamageScenario {
         cluster.runFor(3 * SECOND);
 
         assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(0, 0));
+    }
+
+    @Test
+    void comparisonRepairsAReplicaWithAnotherExtent() {
+        flushStores();
+        ArcState state = inspector.findReplica("n3", ARC_ID).findMachine().getState();
+        Extent expectedExtent = state.arc().extent();
+        Extent shortExtent = new Extent(
+                new Interval(
+                        expectedExtent.interval().start(),
+                        Interval.ofSubtree(inspector.getPosition(ROOT)).end()),
+                null);
+        byte[] divergedState = encodeAsText(ArcState.class, state)
+                .replace(encodeAsText(Extent.class, expectedExtent), encodeAsText(Extent.class, shortExtent))
+                .getBytes(ISO_8859_1);
+        getStore("n3")
+                .write(
+                        List.of(new StoreOperation.PutMetadata(
+                                MetadataKind.ARC_STATE.createKey(ARC_ID, 0), divergedState)),
+                        () -> {});
+        flushStores();
+        restartNodes(List.of("n3"));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(1, 0));
+        cluster.runFor(5 * SECOND);
+
+        assertThat(inspector.findReplica("n3", ARC_ID).findMachine().getArc().extent())
+                .isEqualTo(expectedExtent);
     }
 
     @Test
@@ -86,5 +122,9 @@ class ScrubTest extends DamageScenario {
         getStore(nodeId)
                 .injectDivergence(new StoreOperation.PutDocument(
                         ARC_ID, 0, new StoredDocument(stored.position(), stored.version(), json.getBytes(UTF_8))));
+    }
+
+    private static <T> String encodeAsText(Class<T> type, T value) {
+        return new String(Codec.of(type).encode(value), ISO_8859_1);
     }
 }
