@@ -16,16 +16,34 @@ version 6 is finalized: an older replica cannot record `DISK_FULL`, and an older
 **Wrong guesses.** The coordinator cannot check the disks itself, because heartbeats flow only between nodes that share an arc. The fenced participant cannot
 vote with the index, because it receives only its own mutations. The index alone would also have ended its owners: they hold no effects for the committed batches.
 
-**Twins.** `DATA_DAMAGED` from a participant is attributed in the same way. A participant that does not answer still aborts the whole group.
+**Twins.** `DATA_DAMAGED` from a participant is attributed in the same way. So is a missing vote.
 
 **Cost.** Each refused batch takes a transaction of its own, as a failed condition does. Groups that start with a delete are shorter.
 
 **Test.** `RefusingParticipantTest`.
 
-## Still open
+## A fenced coordinator arc
 
-Both have expected failures in that class, and need a change of the replicated state. We attempted neither.
+**Symptom.** A drain of the root's first partition refused batches whose documents all lay in unfenced ones.
 
-- A fenced coordinator arc refuses batches whose documents all lie elsewhere. Its fence also promises that no transaction begins, except one that unseals.
-- A transaction stays open until each participant has finished it. One without a majority thus blocks the root's later transactions, and the open
-  mutations stay in the write budget of the coordinator's owners. Not counting them would remove a bound on memory that they really hold.
+**Fix.** With `BeginTransaction.limitsFenceToExtent`, that fence refuses only the writes that address the arc. Its documents and its version still do not change.
+
+**No twin.** A full coordinator arc still refuses such a batch. It stores all the mutations, up to 16 MiB, in its log and its state, so it does need the space.
+
+## A participant without a majority
+
+**Symptom.** After one batch on such a partition, the root's other batches timed out. After a large one, so did large puts to other roots.
+
+**Cause.** A transaction stayed open until each participant had finished it, and its mutations stayed in the write budget.
+
+**Fix.** The coordinator closes a transaction whose finish has had no answer for 1 to 2 s.
+
+- An abort needs no record. A participant that stays locked requests a transaction (`LockResolver`), whose prepare aborts the earlier one.
+- A commit goes to `Transactions.unfinishedCommits`, without its mutations. The participant gets it before any later prepare.
+- The decision lists the extents that have voted. A new leader with an old topology could otherwise record the commit for a parent, and abort it on the child.
+- The leader repeats the finish (`PendingFinishes`). Meanwhile, batches on that partition wait outside a transaction, where each would block the root for 4 s.
+
+**Cost.** The first such batch still delays the others by about 4 s, once for each leader. A decision is longer by one extent for each participant.
+Both fixes start when format version 6 is finalized.
+
+**Test.** `RefusingParticipantTest`.

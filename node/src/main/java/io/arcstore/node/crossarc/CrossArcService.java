@@ -37,7 +37,7 @@ public final class CrossArcService implements ReadService.CrossArcReader, Transa
     private final Unsealer unsealer;
     private final LockResolver lockResolver;
     private final ReadCoordinator reads;
-    private final PendingAborts pendingAborts;
+    private final PendingFinishes pendingFinishes;
     private final TransactionCoordinator transactions;
 
     public CrossArcService(NodeContext context, ReplicaRegistry replicas, ReadConfirmer confirmer, ArcScanner scanner) {
@@ -48,8 +48,8 @@ public final class CrossArcService implements ReadService.CrossArcReader, Transa
         unsealer = new Unsealer(context, replicas, router, participant);
         lockResolver = new LockResolver(context, replicas, unsealer);
         reads = new ReadCoordinator(context, replicas, confirmer, router, scanner.getMemory());
-        pendingAborts = new PendingAborts(context, router);
-        transactions = new TransactionCoordinator(context, replicas, router, pendingAborts);
+        pendingFinishes = new PendingFinishes(context, router);
+        transactions = new TransactionCoordinator(context, replicas, router, pendingFinishes);
     }
 
     @Override
@@ -74,7 +74,7 @@ public final class CrossArcService implements ReadService.CrossArcReader, Transa
 
     @Override
     public boolean hasUnavailableParticipant(Request.Write write) {
-        return pendingAborts.hasParticipantOf(write);
+        return pendingFinishes.hasParticipantOf(write);
     }
 
     @Override

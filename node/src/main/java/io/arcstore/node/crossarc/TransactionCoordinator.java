@@ -22,6 +22,7 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.TransactionKey;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,8 +44,8 @@ final class TransactionCoordinator {
     /** Applies instead while every missing vote is being evaluated. Merging the largest patches takes seconds. */
     private static final long EVALUATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** After this time, an unanswered abort goes to {@link PendingAborts} and the transaction closes. */
-    private static final long ABORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** After this time, an unanswered finish goes to {@link PendingFinishes} and the transaction closes. */
+    private static final long FINISH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -54,18 +55,18 @@ final class TransactionCoordinator {
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final PartitionRouter router;
-    private final PendingAborts pendingAborts;
+    private final PendingFinishes pendingFinishes;
     private final Map<Long, Map<RequestId, BooleanSupplier>> expiryChecksByArcId = new HashMap<>();
 
     /** The coordinator arcs that have a step in progress. */
     private final Set<Long> activeArcIds = new HashSet<>();
 
     TransactionCoordinator(
-            NodeContext context, ReplicaRegistry replicas, PartitionRouter router, PendingAborts pendingAborts) {
+            NodeContext context, ReplicaRegistry replicas, PartitionRouter router, PendingFinishes pendingFinishes) {
         this.context = context;
         this.replicas = replicas;
         this.router = router;
-        this.pendingAborts = pendingAborts;
+        this.pendingFinishes = pendingFinishes;
     }
 
     /**
@@ -108,6 +109,11 @@ final class TransactionCoordinator {
 
         /** The participants that are known to have the mutations, so that a repeated request omits them. */
         private final Set<Extent> informedExtents = new HashSet<>();
+
+        /** The participants that have acknowledged their {@link Transactions#unfinishedCommits}. */
+        private final Set<Extent> finishedExtents = new HashSet<>();
+
+        private final Set<Extent> preparedExtents = new LinkedHashSet<>();
 
         Phase(ArcReplica replica, ArcStateMachine machine, Transactions.Coordinated transaction) {
             this.replica = replica;
@@ -163,12 +169,20 @@ final class TransactionCoordinator {
                 }
                 informedExtents.clear();
                 for (int index = 0; index < requests.size(); index++) {
-                    if (!(responses.get(index) instanceof Response.ErrorResponse)) {
-                        informedExtents.add(requests.get(index).extent());
-                    }
+                    recordProgress(requests.get(index), responses.get(index));
                 }
                 onVotes(requests.stream().map(PartitionRequest::extent).toList(), responses);
             });
+        }
+
+        private void recordProgress(PartitionRequest request, Response response) {
+            if (!(response instanceof Response.ErrorResponse)) {
+                (request instanceof PartitionRequest.FinishParticipant ? finishedExtents : informedExtents)
+                        .add(request.extent());
+            }
+            if (response instanceof Response.PrepareResponse) {
+                preparedExtents.add(request.extent());
+            }
         }
 
         /** Returns the writes before the first one that addresses {@code extent}. */
@@ -202,6 +216,14 @@ final class TransactionCoordinator {
                         participant.extent(),
                         transaction.id(),
                         isCommitted ? decision : new Decision(0, decision.firstVersion()));
+            }
+            // A prepare would abort the earlier transaction.
+            for (Transactions.UnfinishedCommit commit :
+                    machine.getTransactions().unfinishedCommits()) {
+                if (commit.extent().equals(participant.extent()) && !finishedExtents.contains(commit.extent())) {
+                    return new PartitionRequest.FinishParticipant(
+                            participant.id(), commit.extent(), commit.id(), commit.decision());
+                }
             }
             if (informedExtents.contains(participant.extent())) {
                 return new PartitionRequest.PrepareParticipant(
@@ -245,21 +267,23 @@ final class TransactionCoordinator {
             continuePhase(isComplete || hasElapsed(timeoutNanos), () -> proposeDecision(votes));
         }
 
-        /** A commit stays open until each participant has it, because the prepare of a later transaction would abort it there. */
+        /** A new leader may know only the parent of a prepared participant, so it defers a commit only for an extent that has voted. */
         private void onFinishResponses(List<PartitionRequest> requests, List<Response> responses) {
             List<PartitionRequest.FinishParticipant> unanswered = IntStream.range(0, requests.size())
                     .filter(index -> responses.get(index) instanceof Response.ErrorResponse)
                     .mapToObj(index -> (PartitionRequest.FinishParticipant) requests.get(index))
                     .toList();
-            boolean canOmitAborts = RecoveryCommands.isEnabled(context) && hasElapsed(ABORT_TIMEOUT_NANOS);
-            continuePhase(
-                    unanswered.stream()
-                            .allMatch(
-                                    finish -> canOmitAborts && finish.decision().committedCount() == 0),
-                    () -> {
-                        unanswered.forEach(abort -> pendingAborts.addAbort(replica, abort));
-                        proposeCommand(new Command.ForgetTransaction(transaction.id()));
-                    });
+            List<Extent> unfinishedExtents = unanswered.stream()
+                    .filter(finish -> finish.decision().committedCount() > 0)
+                    .map(PartitionRequest::extent)
+                    .toList();
+            boolean canClose = RecoveryCommands.isEnabled(context)
+                    && hasElapsed(FINISH_TIMEOUT_NANOS)
+                    && transaction.preparedExtents().containsAll(unfinishedExtents);
+            continuePhase(unanswered.isEmpty() || canClose, () -> {
+                unanswered.forEach(finish -> pendingFinishes.addFinish(replica, finish));
+                proposeCommand(new Command.ForgetTransaction(transaction.id(), unfinishedExtents));
+            });
         }
 
         /** Runs {@code proposal} if {@code isComplete}, and otherwise calls the participants again. */
@@ -285,7 +309,8 @@ final class TransactionCoordinator {
                     transaction.id(),
                     context.scheduler().getWallClockMillis(),
                     prepareResult,
-                    unexpiredCount == 0 && canAbortWithoutResult()));
+                    unexpiredCount == 0 && canAbortWithoutResult(),
+                    RecoveryCommands.isEnabled(context) ? List.copyOf(preparedExtents) : List.of()));
         }
 
         private PrepareResult createExpiryVote(int writeIndex) {

@@ -110,22 +110,25 @@ public sealed interface Command {
      * On the coordinator arc: evaluates its own part and decides, given the combined vote of the participants.
      *
      * @param isRetryable whether a failure is not recorded as a result, so that a retry starts another transaction
+     * @param preparedExtents the participants that have voted; empty before the finalization of format version 6
      */
     @Tag(26874)
     record DecideTransaction(
             TransactionId id,
             long timeMillis,
             PrepareResult prepareResult,
-            @OptionalField(1) @Since(6) boolean isRetryable)
+            @OptionalField(1) @Since(6) boolean isRetryable,
+            @OptionalField(2) @Since(6) List<Extent> preparedExtents)
             implements Command {}
 
     /** On a participant: applies its part of the committed writes, and discards the rest. */
     @Tag(24508)
     record FinishTransaction(TransactionId id, Extent extent, Decision decision) implements Command {}
 
-    /** On the coordinator arc: closes the transaction, after every participant has finished. */
+    /** On the coordinator arc: closes the transaction, after every participant but {@code unfinishedExtents} has applied its commit. */
     @Tag(27471)
-    record ForgetTransaction(TransactionId id) implements Command {}
+    record ForgetTransaction(
+            TransactionId id, @OptionalField(1) @Since(6) List<Extent> unfinishedExtents) implements Command {}
 
     /** On a partition other than the coordinator arc: adds {@code interval} to its {@link Seals}, if it is empty and not locked. */
     @Tag(24930)

@@ -10,6 +10,7 @@ import io.arcstore.node.state.Command.PrepareTransaction;
 import io.arcstore.node.state.MutationEvaluator.Evaluation;
 import io.arcstore.node.state.Transactions.Coordinated;
 import io.arcstore.node.state.Transactions.Prepared;
+import io.arcstore.node.state.Transactions.UnfinishedCommit;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PrepareResult;
@@ -20,7 +21,9 @@ import io.arcstore.protocol.TransactionKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,8 +107,8 @@ final class TransactionRules {
         Mutation check = new Mutation(Mutation.Kind.CHECK, begin.position(), new byte[0], Mutation.ANY_VERSION);
         Request.Write write = new Request.Write(
                 arc.id(), arc.getEpoch(), new RequestId(0, -index), index, false, true, begin.root(), List.of(check));
-        setCoordinated(
-                new Coordinated(new TransactionId(begin.root(), transactions.toNumber(index)), List.of(write), null));
+        setCoordinated(new Coordinated(
+                new TransactionId(begin.root(), transactions.toNumber(index)), List.of(write), null, List.of()));
         return new Outcome.Completed();
     }
 
@@ -127,7 +130,10 @@ final class TransactionRules {
         }
         if (!members.isEmpty()) {
             setCoordinated(new Coordinated(
-                    new TransactionId(members.getFirst().root(), transactions.toNumber(index)), members, null));
+                    new TransactionId(members.getFirst().root(), transactions.toNumber(index)),
+                    members,
+                    null,
+                    List.of()));
         }
         return new Outcome.PerWrite(outcomes);
     }
@@ -177,7 +183,8 @@ final class TransactionRules {
                         prepare.keys()),
                 transactions.lastFinished(),
                 transactions.numberOffset(),
-                null);
+                null,
+                transactions.unfinishedCommits());
         return new Outcome.Voted(prepareResult);
     }
 
@@ -214,7 +221,7 @@ final class TransactionRules {
                 machine.recordFailure(id, decide.timeMillis(), prepareResult.failure());
             }
         }
-        setCoordinated(new Coordinated(open.id(), open.writes(), decision));
+        setCoordinated(new Coordinated(open.id(), open.writes(), decision, decide.preparedExtents()));
         return new Outcome.Completed();
     }
 
@@ -241,7 +248,8 @@ final class TransactionRules {
                 null,
                 finish.id(),
                 transactions.numberOffset(),
-                transactions.recoveredRoot());
+                transactions.recoveredRoot(),
+                transactions.unfinishedCommits());
         return new Outcome.Completed();
     }
 
@@ -270,14 +278,23 @@ final class TransactionRules {
                         transactions.numberOffset() + MIN_NUMBER_GAP,
                         Math.clamp(timeMillis, 0, MAX_TIME_MILLIS) * NUMBERS_PER_MILLISECOND),
                 PositionCodec.findEnclosingRoot(
-                        machine.getArc().extent().interval().start()));
+                        machine.getArc().extent().interval().start()),
+                transactions.unfinishedCommits());
         lastDecisionIndex = transactions.toNumber(machine.getAppliedIndex() + 1);
     }
 
     Outcome forget(ForgetTransaction forget) {
         Coordinated open = transactions.coordinated();
         if (open != null && open.id().equals(forget.id()) && open.isDecided()) {
-            setCoordinated(null);
+            // A participant that has voted has finished every earlier commit.
+            List<UnfinishedCommit> unfinishedCommits = Stream.concat(
+                            transactions.unfinishedCommits().stream()
+                                    .filter(commit -> !open.preparedExtents().contains(commit.extent())),
+                            forget.unfinishedExtents().stream()
+                                    .map(extent -> new UnfinishedCommit(
+                                            extent, open.id(), Objects.requireNonNull(open.decision()))))
+                    .toList();
+            setCoordinatorState(null, unfinishedCommits);
         }
         return new Outcome.Completed();
     }
@@ -343,12 +360,17 @@ final class TransactionRules {
                 ErrorCode.STALE_EPOCH, "arc " + machine.getArc().id() + " has been split", false);
     }
 
-    private void setCoordinated(@Nullable Coordinated coordinated) {
+    private void setCoordinated(Coordinated coordinated) {
+        setCoordinatorState(coordinated, transactions.unfinishedCommits());
+    }
+
+    private void setCoordinatorState(@Nullable Coordinated coordinated, List<UnfinishedCommit> unfinishedCommits) {
         transactions = new Transactions(
                 coordinated,
                 transactions.prepared(),
                 transactions.lastFinished(),
                 transactions.numberOffset(),
-                transactions.recoveredRoot());
+                transactions.recoveredRoot(),
+                unfinishedCommits);
     }
 }

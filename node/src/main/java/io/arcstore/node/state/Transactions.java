@@ -23,20 +23,23 @@ import org.jspecify.annotations.Nullable;
  * @param lastFinished makes a delayed prepare harmless
  * @param numberOffset separates the transaction numbers of this arc from those in entries that it has lost
  * @param recoveredRoot a root that stays locked here until its next transaction, because its readers may rely on lost seals
+ * @param unfinishedCommits at most one for each participant, which must get it before its next prepare
  */
 public record Transactions(
         @Nullable Coordinated coordinated,
         @Nullable Prepared prepared,
         @Nullable TransactionId lastFinished,
         @OptionalField(1) @Since(6) long numberOffset,
-        @OptionalField(2) @Since(6) @Nullable Position recoveredRoot) {
-    public static final Transactions NONE = new Transactions(null, null, null, 0, null);
+        @OptionalField(2) @Since(6) @Nullable Position recoveredRoot,
+        @OptionalField(3) @Since(6) List<UnfinishedCommit> unfinishedCommits) {
+    public static final Transactions NONE = new Transactions(null, null, null, 0, null, List.of());
 
     /** A transaction on its coordinator arc. Its {@code writes} take effect in order, each atomically. */
     public record Coordinated(
             TransactionId id,
             List<Request.Write> writes,
-            @Nullable Decision decision) {
+            @Nullable Decision decision,
+            @OptionalField(1) @Since(6) List<Extent> preparedExtents) {
         public boolean isDecided() {
             return decision != null;
         }
@@ -59,6 +62,9 @@ public record Transactions(
             return effects.stream().flatMap(List::stream).anyMatch(effect -> effect.kind() == Mutation.Kind.PATCH);
         }
     }
+
+    /** The decision of a closed transaction, which the prepared participant with {@code extent} has not acknowledged. */
+    public record UnfinishedCommit(Extent extent, TransactionId id, Decision decision) {}
 
     public static long countBytes(List<List<Mutation>> writes) {
         return writes.stream().mapToLong(Mutation::countBytes).sum();

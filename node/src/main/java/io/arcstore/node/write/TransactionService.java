@@ -14,6 +14,6 @@ public interface TransactionService {
     /** Supplies, for each write that the arc {@code arcId} proposes for its next transaction, whether its deadline has passed. */
     void setExpiryChecks(long arcId, Map<RequestId, BooleanSupplier> expiryChecks);
 
-    /** Returns whether the cross-arc {@code write} addresses a partition that has not answered the abort of an earlier one. */
+    /** Returns whether the cross-arc {@code write} addresses a partition that has not answered the finish of an earlier one. */
     boolean hasUnavailableParticipant(Request.Write write);
 }

@@ -5,7 +5,6 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.verification.history.Mutation;
@@ -195,8 +194,7 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("batch on available partitions.*(UNAVAILABLE|OUTCOME_UNKNOWN)")
-    void committedBatchOnAnUnavailablePartitionBlocksNoOtherBatch() {
+    void committedBatchOnAnUnavailablePartitionBlocksNoOtherBatchAndSurvivesARestart() {
         MessageHold finishes = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
                 && hasCall(envelope, PartitionRequest.FinishParticipant.class));
         client.setTimeout(10 * SECOND);
@@ -208,6 +206,18 @@ class RefusingParticipantTest extends Scenario {
         assertThat(awaitErrorCode(client.write(createPuts(createValue(1), BILLING, ORDERS))))
                 .as("batch on available partitions")
                 .isNull();
+
+        // Only the replicated state of the coordinator arc still has the decision.
+        restartNodes(cluster.getNodeIds(), finishes::release);
+        healCluster();
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+        cluster.awaitHealthy();
+        assertThat(inspector
+                        .findReplica(inspector.findLeader(ARC_ID), ARC_ID)
+                        .findMachine()
+                        .getTransactions()
+                        .unfinishedCommits())
+                .isEmpty();
     }
 
     private void abortBatchOnUnavailablePartition(int paddingBytes) {

@@ -14,26 +14,26 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Repeats the aborts that participants have not answered before their transaction was closed. Until the answer, writes that address such a
+ * Repeats the finishes that participants have not answered before their transaction was closed. Until the answer, writes that address such a
  * participant wait outside a transaction, where they would delay all others.
  *
- * <p>Nothing here is durable. A prepared participant that never gets its abort is unlocked by its {@link LockResolver}.
+ * <p>Nothing here is durable. A prepared participant that never gets its finish is unlocked by its {@link LockResolver}.
  */
-final class PendingAborts {
+final class PendingFinishes {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final NodeContext context;
     private final PartitionRouter router;
     private final Set<Extent> extents = new HashSet<>();
 
-    PendingAborts(NodeContext context, PartitionRouter router) {
+    PendingFinishes(NodeContext context, PartitionRouter router) {
         this.context = context;
         this.router = router;
     }
 
-    void addAbort(ArcReplica coordinatorArc, FinishParticipant abort) {
-        if (extents.add(abort.extent())) {
-            sendAbort(coordinatorArc, abort);
+    void addFinish(ArcReplica coordinatorArc, FinishParticipant finish) {
+        if (extents.add(finish.extent())) {
+            sendFinish(coordinatorArc, finish);
         }
     }
 
@@ -45,18 +45,18 @@ final class PendingAborts {
                                 !extent.contains(write.root()) && Transactions.isAddressed(extent, write.mutations()));
     }
 
-    private void sendAbort(ArcReplica coordinatorArc, FinishParticipant abort) {
+    private void sendFinish(ArcReplica coordinatorArc, FinishParticipant finish) {
         ArcStateMachine machine = coordinatorArc.findMachine();
         if (machine == null || !coordinatorArc.getRaft().isLeader()) {
-            extents.remove(abort.extent());
+            extents.remove(finish.extent());
             return;
         }
         router.learnSplit(machine);
-        router.callPartition(abort.id().root(), abort, reply -> {
+        router.callPartition(finish.id().root(), finish, reply -> {
             if (reply.response() instanceof Response.ErrorResponse error && error.code() != ErrorCode.STALE_EPOCH) {
-                context.scheduler().schedule(RETRY_NANOS, () -> sendAbort(coordinatorArc, abort));
+                context.scheduler().schedule(RETRY_NANOS, () -> sendFinish(coordinatorArc, finish));
             } else {
-                extents.remove(abort.extent());
+                extents.remove(finish.extent());
             }
         });
     }
