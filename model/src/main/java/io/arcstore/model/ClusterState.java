@@ -51,6 +51,20 @@ public record ClusterState(
         return version == null ? ClusterVersion.INITIAL : version;
     }
 
+    public ClusterState withVersion(ClusterVersion newVersion) {
+        return new ClusterState(
+                updatedEpoch,
+                settings,
+                members,
+                removedNodeIds,
+                drainedNodeIds,
+                isRebalancing,
+                tokens,
+                newVersion,
+                recoveries,
+                removedAddresses);
+    }
+
     /** Returns the last recovery that an operator has forced, or null. */
     public History.@Nullable Recovery findLastOverride() {
         for (int index = recoveries.size() - 1; index >= 0; index--) {

@@ -1,7 +1,6 @@
 package io.arcstore.node;
 
 import io.arcstore.controller.ControllerHost;
-import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Topology;
@@ -238,25 +237,9 @@ public final class Node implements NodeEndpoint {
                 getHistoryGuard().onReport(report);
                 responder.accept(new Response.Done());
             }
-            case Request.DeclareNodesLost _
-            when getHistoryGuard().isRivalAnswering() ->
-                responder.accept(Response.ErrorResponse.of(
-                        ErrorCode.INVALID_REQUEST,
-                        "node " + context.nodeId()
-                                + " refuses the override, because a node with a later history of the cluster answers"));
-            case Request.DeclareNodesLost _
-            when !repair.keepDisconnectedWrites() ->
-                responder.accept(Response.ErrorResponse.of(
-                        ErrorCode.UNAVAILABLE,
-                        "node " + context.nodeId()
-                                + " cannot save the writes that the override may drop; its server log has the cause"));
-            case Request.DeclareNodesLost declare -> {
-                replicas.declareNodesLost(declare.nodeIds(), declare.acceptsLogLoss());
-                if (!declare.acceptsLogLoss() || !declare.nodeIds().isEmpty() || hasControllerLostEntries()) {
-                    getHistoryGuard().overrideEvidence();
-                }
-                responder.accept(new Response.Done());
-            }
+            case Request.DeclareNodesLost override ->
+                responder.accept(
+                        new OverrideHandler(context, replicas, repair, getHistoryGuard()).answerRequest(override));
             case PartitionRequest ignored ->
                 responder.accept(
                         Response.ErrorResponse.of(ErrorCode.FORBIDDEN, "only nodes may call the partitions of a root"));
@@ -481,12 +464,6 @@ public final class Node implements NodeEndpoint {
         confirmer.flush();
         context.log().flush();
         context.outbox().flush();
-    }
-
-    /** Its lost epochs then also count as evidence of an old disk. */
-    private boolean hasControllerLostEntries() {
-        ArcReplica replica = replicas.find(Arc.CONTROLLER_ID);
-        return replica != null && replica.getRaft().isBlockedByLogLoss();
     }
 
     private boolean isHandedOver() {

@@ -212,12 +212,24 @@ public sealed interface Request
      * For one minute, lets the arcs of the node recover without {@code nodeIds} and without the controller.
      *
      * @param acceptsLogLoss whether they may also recover without entries that a majority of their owners has lost
+     * @param finalizesUpgrade whether the node first enables the formats of its release
      */
     @Tag(41201)
     record DeclareNodesLost(
-            List<String> nodeIds, @OptionalField(1) boolean acceptsLogLoss) implements Request {
+            List<String> nodeIds,
+            @OptionalField(1) boolean acceptsLogLoss,
+            @OptionalField(2) boolean finalizesUpgrade) implements Request {
         public DeclareNodesLost(List<String> nodeIds) {
             this(nodeIds, false);
+        }
+
+        public DeclareNodesLost(List<String> nodeIds, boolean acceptsLogLoss) {
+            this(nodeIds, acceptsLogLoss, false);
+        }
+
+        /** Returns whether the request declares the present disks the valid history, which an accepted log loss alone does not. */
+        public boolean overridesEvidence() {
+            return !acceptsLogLoss || !nodeIds.isEmpty() || finalizesUpgrade;
         }
     }
 

@@ -55,6 +55,12 @@ public final class RecoverCommand extends AdminCommand {
                     + " An arc of which no owner has any copy starts empty.")
     private boolean acceptsLogLoss;
 
+    @Option(
+            names = "--finalize-upgrade",
+            description = "Also finalize a pending upgrade, without which the command is refused. It cannot be undone,"
+                    + " and unreachable nodes can then return only on this release.")
+    private boolean finalizesUpgrade;
+
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
         ClusterStatus status = client.getStatus();
@@ -82,25 +88,32 @@ public final class RecoverCommand extends AdminCommand {
         }
         requireSurvivingMajorities(status.topology(), lostNodeIds);
         int leaderlessCount = findLeaderlessArcIds(status).size();
-        if (acceptsLogLoss && !findLeaderlessArcIds(status).contains(Arc.CONTROLLER_ID)) {
-            requireFinalizedIfPossible(status);
-        }
+        List<Long> recreatedArcIds = StatusSummary.findArcsWithoutReplica(status, lostNodeIds).stream()
+                .filter(arcId -> arcId != Arc.CONTROLLER_ID)
+                .toList();
+        requireFinalization(status);
         waitForLatestEpoch(client, status);
-        sendOverride(client, reachableNodeIds, new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss));
+        Request.DeclareNodesLost override = new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss, finalizesUpgrade);
+        sendOverride(client, reachableNodeIds, override);
         waitForLeaders(client);
-        if (!acceptsLogLoss || !lostNodeIds.isEmpty()) {
+        if (override.overridesEvidence()) {
             waitForRecordedOverride(client, status.topology().getCluster().findLastOverride());
         }
         SavedFileReport saved = SavedFileReport.collectFiles(client);
         output.printResult(
                 json -> saved.addFields(json)
                         .addStrings("lost_nodes", lostNodeIds)
+                        .addObjects("recreated_arcs", recreatedArcIds, arcId -> json.addLong("id", arcId))
                         .addLong("recovered_arc_count", leaderlessCount),
                 () -> "Recovered " + leaderlessCount + " arcs."
                         + (lostNodeIds.isEmpty()
                                 ? ""
                                 : " Next, run 'arcstore node remove " + String.join(" ", lostNodeIds)
                                         + "' to rebuild their replicas.")
+                        + (recreatedArcIds.isEmpty()
+                                ? ""
+                                : "\nThese arcs had no replica, and start empty or from retained documents: "
+                                        + recreatedArcIds)
                         + saved.formatLines());
         return 0;
     }
@@ -129,14 +142,22 @@ public final class RecoverCommand extends AdminCommand {
                         && Topology.create(whole).getHistory().supersedes(own.getHistory()));
     }
 
-    /** Earlier releases cannot apply the entry that protects the batches and pages of a split root after a loss. */
-    private static void requireFinalizedIfPossible(ClusterStatus status) {
-        if (status.topology().getCluster().getVersion().enabled() < Release.CURRENT.formatVersion()
-                && status.nodes().stream().allMatch(NodeReport::isReachable)) {
+    /** Earlier releases cannot apply the entry that voids a lost history. */
+    private void requireFinalization(ClusterStatus status) {
+        if (!finalizesUpgrade
+                && status.topology().getCluster().getVersion().enabled() < Release.CURRENT.formatVersion()) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,
-                    "--accept-log-loss needs a finalized upgrade; run release " + Release.CURRENT.version()
-                            + " on every node, then 'arcstore cluster finalize-upgrade'");
+                    "a recovery needs a finalized upgrade; run release " + Release.CURRENT.version()
+                            + " on every surviving node, and add --finalize-upgrade, which cannot be undone");
+        }
+        for (Response.NodeStatus node : streamStatuses(status).toList()) {
+            Release release = node.release();
+            if (finalizesUpgrade && (release == null || release.formatVersion() != Release.CURRENT.formatVersion())) {
+                throw new ArcstoreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "--finalize-upgrade needs release " + Release.CURRENT.version() + " on node " + node.nodeId());
+            }
         }
     }
 

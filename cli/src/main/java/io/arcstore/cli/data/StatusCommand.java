@@ -73,7 +73,7 @@ public final class StatusCommand extends ClientCommand {
                         "Node " + node.member().id() + " keeps data in a quarantine directory; its log says why."));
         if (!summary.arcsWithLogLoss().isEmpty()) {
             lines.add("Unavailable: " + summary.arcsWithLogLoss().size()
-                    + " arcs have damaged logs on a majority of their owners, and may have lost acknowledged writes;"
+                    + " arcs have no replica, or damaged logs on a majority of their owners, and may have lost acknowledged writes;"
                     + " 'arcstore cluster recover --accept-log-loss' continues without them");
         }
         Table table = new Table(

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.protocol.Request;
 import io.arcstore.routing.ExportPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +56,29 @@ class ReleasedDataIT {
             cluster.run("restore", directory.resolve("backup").toString()).requireSuccess();
 
             assertThat(cluster.run("export").requireSuccess()).isEqualTo(readText("export.jsonl"));
+        }
+    }
+
+    @Test
+    void recoveryFinalizesTheUpgradeOnlyOnRequest() throws Exception {
+        extractFixture("0.3.0");
+        try (TestCluster cluster = TestCluster.startExisting(directory.resolve("stopped"));
+                GatewayClient gateway = new GatewayClient(cluster.getFile());
+                ArcstoreClient client = cluster.connect()) {
+            cluster.signalNode("n3", "KILL");
+
+            cluster.run("cluster", "recover", "--lost", "n3").requireFailure(1, "add --finalize-upgrade");
+            assertThat(client.callNode("n1", new Request.DeclareNodesLost(List.of("n3")), Duration.ofSeconds(10)))
+                    .asString()
+                    .contains("add --finalize-upgrade");
+            assertThat(client.getStatus().isUpgradePending()).isTrue();
+
+            cluster.run("cluster", "recover", "--lost", "n3", "--finalize-upgrade")
+                    .requireSuccess();
+
+            assertThat(client.getStatus().isUpgradePending()).isFalse();
+            assertThat(cluster.run("export").requireSuccess()).isEqualTo(readText("export.jsonl"));
+            assertSplitRootTakesWrites(gateway, "sellers/1", 3);
         }
     }
 

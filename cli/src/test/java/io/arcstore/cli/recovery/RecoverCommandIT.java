@@ -8,6 +8,7 @@ import io.arcstore.cli.PortRange;
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.Arc;
+import io.arcstore.model.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,12 +44,53 @@ class RecoverCommandIT {
             Files.move(Path.of(cluster.getNode(lostId).dataDirectory()), directory.resolve("lost-disk"));
             cluster.run("cluster", "start-node", lostId).requireSuccess();
 
-            cluster.run("cluster", "recover", "--accept-log-loss").requireSuccess();
+            TestCluster.waitUntil(
+                    "status reports the loss",
+                    () -> cluster.run("status").output().contains("arcs have no replica"));
+
+            assertThat(cluster.run("cluster", "recover", "--accept-log-loss").requireSuccess())
+                    .contains("These arcs had no replica");
 
             assertThat(roots).filteredOn(root -> client.get(root).isPresent()).isEqualTo(survivingRoots);
             roots.forEach(root -> client.put(root, "2".getBytes(UTF_8)));
             cluster.run("node", "remove", lostId).requireSuccess();
             assertThat(roots).allMatch(root -> client.get(root).isPresent());
+        }
+    }
+
+    /** The killed survivor replays its fences from the log, but has not flushed their topology. */
+    @Test
+    void emptiedControllerContinuesAfterTheEpochsThatItHasLost() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 2, "--replication-factor=1")) {
+            cluster.run("drain", "--all").requireSuccess();
+            Topology lost;
+            try (ArcstoreClient client = cluster.connect()) {
+                lost = client.fetchTopology();
+            }
+            String lostId = lost.getPlacement(Arc.CONTROLLER_ID).arc().owners().getFirst();
+            String survivorId = lostId.equals("n1") ? "n2" : "n1";
+            cluster.signalNode(survivorId, "KILL");
+            cluster.signalNode(lostId, "KILL");
+            Files.move(Path.of(cluster.getNode(lostId).dataDirectory()), directory.resolve("lost-disk"));
+            List.of(survivorId, lostId)
+                    .forEach(nodeId ->
+                            cluster.run("cluster", "start-node", nodeId).requireSuccess());
+            TestCluster.waitUntil(
+                    "status reports the loss",
+                    () -> cluster.run("status").output().contains("arcs have no replica"));
+
+            cluster.run("cluster", "recover", "--accept-log-loss").requireSuccess();
+
+            TestCluster.waitUntil("resume succeeds", () -> cluster.run("resume").exitCode() == 0);
+            try (ArcstoreClient client = cluster.connect()) {
+                assertThat(client.fetchTopology().getEpoch()).isGreaterThan(lost.getEpoch() + 1000);
+                TestCluster.waitUntil(
+                        "every fence is open",
+                        () -> client.getStatus().nodes().stream()
+                                .flatMap(node -> node.getReplicas().stream())
+                                .noneMatch(replica -> replica.arc().fence().isClosed()));
+                IntStream.range(0, 50).forEach(index -> client.put("users/" + index, "1".getBytes(UTF_8)));
+            }
         }
     }
 

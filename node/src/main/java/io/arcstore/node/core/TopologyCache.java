@@ -106,6 +106,36 @@ public final class TopologyCache {
                 && !delta.cluster().tokens().equals(topology.getCluster().tokens());
         ClusterVersion previousVersion = topology == null ? null : getVersion();
         topology = topology == null ? Topology.create(delta) : topology.apply(delta);
+        if (previousVersion != null && getVersion().enabled() < previousVersion.enabled()) {
+            // The controller has not recorded the result of raiseVersion yet.
+            topology = replaceVersion(topology, previousVersion);
+        }
+        storeAndPublish(topology, delta, previousVersion, changesTokens);
+    }
+
+    /** Finalizes an upgrade on this node without the controller. Every node that takes part in the cluster must support {@code target}. */
+    public void raiseVersion(ClusterVersion target) {
+        ClusterVersion previousVersion = getVersion();
+        if (previousVersion.enabled() < target.enabled()) {
+            Topology raised = replaceVersion(get(), target);
+            topology = raised;
+            TopologyDelta delta = new TopologyDelta(
+                    raised.getClusterId(), raised.getEpoch(), raised.getEpoch(), raised.getCluster(), List.of());
+            storeAndPublish(raised, delta, previousVersion, /* changesTokens= */ false);
+        }
+    }
+
+    private static Topology replaceVersion(Topology whole, ClusterVersion version) {
+        return Topology.create(new TopologyDelta(
+                whole.getClusterId(),
+                0,
+                whole.getEpoch(),
+                whole.getCluster().withVersion(version),
+                List.copyOf(whole.getPlacements())));
+    }
+
+    private void storeAndPublish(
+            Topology topology, TopologyDelta delta, @Nullable ClusterVersion previousVersion, boolean changesTokens) {
         ClusterVersion version = getVersion();
         version.checkRelease(Release.CURRENT);
         store.putMetadata(MetadataKind.TOPOLOGY.createKey(0, 0), encodeHeader(topology));

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * @param awaitedNodesByArc for each arc that cannot elect a leader, the unreachable nodes that it waits for
  * @param arcsAwaitingController the arcs whose owners are all reachable, but which cannot recover from their restarts until
  *     the controller has a leader
- * @param arcsWithLogLoss the arcs that have no leader because a majority of their owners has lost log entries
+ * @param arcsWithLogLoss the arcs that have no leader because a majority of their owners has lost log entries, or all their replicas
  * @param resumeBlockers the nodes that would make a resume fail; empty unless the cluster is draining
  * @param stalenessEvidence why the nodes distrust their disks; empty unless that keeps an arc or a node from serving
  * @param isSuperseded whether a node knows of a later history of the cluster
@@ -66,10 +66,12 @@ public record StatusSummary(
                 backlog,
                 awaitedNodes,
                 hasController ? List.of() : findArcsAwaitingController(statuses),
-                statuses.stream()
-                        .flatMap(node -> node.replicas().stream())
-                        .filter(ReplicaStatus::isBlockedByLogLoss)
-                        .map(replica -> replica.arc().id())
+                Stream.concat(
+                                findArcsWithoutReplica(status, List.of()).stream(),
+                                statuses.stream()
+                                        .flatMap(node -> node.replicas().stream())
+                                        .filter(ReplicaStatus::isBlockedByLogLoss)
+                                        .map(replica -> replica.arc().id()))
                         .distinct()
                         .sorted()
                         .toList(),
@@ -77,6 +79,25 @@ public record StatusSummary(
                 describeEvidence(statuses, !hasController && !isControllerAwaitingNodes),
                 streamEvidence(statuses).anyMatch(evidence -> evidence.rivalEpoch() > 0),
                 streamEvidence(statuses).anyMatch(StalenessEvidence::isRivalAnswering));
+    }
+
+    /** Returns the arcs that no node reports, although each owner has their placement or is in {@code lostNodeIds}. */
+    public static List<Long> findArcsWithoutReplica(ClusterStatus status, List<String> lostNodeIds) {
+        Set<Long> reportedArcIds = status.nodes().stream()
+                .flatMap(node -> node.getReplicas().stream())
+                .map(replica -> replica.arc().id())
+                .collect(Collectors.toSet());
+        Map<String, Long> epochsByNodeId = status.nodes().stream()
+                .collect(Collectors.toMap(
+                        node -> node.member().id(),
+                        node -> node.status() == null ? 0 : node.status().epoch()));
+        return status.topology().getPlacements().stream()
+                .filter(row -> !reportedArcIds.contains(row.arc().id())
+                        && row.getInvolvedNodes().stream()
+                                .allMatch(nodeId -> lostNodeIds.contains(nodeId)
+                                        || epochsByNodeId.getOrDefault(nodeId, 0L) >= row.updatedEpoch()))
+                .map(row -> row.arc().id())
+                .toList();
     }
 
     public static long countReplicas(NodeReport node) {

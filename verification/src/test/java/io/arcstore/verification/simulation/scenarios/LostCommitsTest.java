@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
@@ -126,7 +125,6 @@ class LostCommitsTest extends OutcomeScenario {
     }
 
     @Test
-    @ExpectedFailure("the error of the batch")
     void partitionsAcceptBatchesOfACoordinatorThatWasRewoundBeforeTheFinalization() {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         checker.awaitIdle();
@@ -358,7 +356,7 @@ class LostCommitsTest extends OutcomeScenario {
                 .getStore()
                 .write(List.of(new StoreOperation.DeleteDocument(-1, 0, inspector.getPosition(PROFILE))), () -> {});
         restartThirdOwnerAfterFlush();
-        callNode("n3", new Request.DeclareNodesLost(List.of(), true));
+        callNode("n3", new Request.DeclareNodesLost(List.of(), true, /* finalizesUpgrade= */ true));
         storeVersionOnOwners(cluster.getTopology().getCluster().getVersion());
         restartThirdOwnerAfterFlush();
         childChunks.stopCapturing();

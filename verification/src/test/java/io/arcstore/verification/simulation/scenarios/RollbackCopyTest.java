@@ -105,7 +105,7 @@ class RollbackCopyTest extends OutcomeScenario {
     private void assertOverrideSavesProfile() {
         assertThat(inspector.findTopology("n3").getCluster().getVersion()).isEqualTo(ClusterVersion.INITIAL);
         assertThat(isProfileRetained()).as("whether n3 has skipped the split").isTrue();
-        callNode("n3", new Request.DeclareNodesLost(List.of(), true));
+        callNode("n3", new Request.DeclareNodesLost(List.of(), true, /* finalizesUpgrade= */ true));
         assertThat(listSavedValues("n3")).as("the saved values").containsExactly(OLD_VALUE);
     }
 
