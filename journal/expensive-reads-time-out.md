@@ -20,7 +20,8 @@
 
 **Cause.** A scan could end only at a selected document.
 
-**Fix.** From format version 6, a long scan ends after half of the timeout with a `ScanResult.Suspension`, whose boundary becomes the cursor. The partitions of a split root share 2 s, or 200 ms after a conflict.
+**Fix.** From format version 6, a long scan ends after half of the timeout with a `ScanResult.Suspension`, whose boundary becomes the cursor. The partitions of a split root suspend their scans
+after 200 ms together. The coordinator resumes them until half of the timeout, or for 250 ms after two conflicts. A first version without that resumption ended reads after 125 ms that had been complete before.
 
 **Cost.** Only deeper documents may follow such a cursor, so the last page can be empty. To rule that out in bounded time, the store would need an index by depth. An older client gets a refusal instead,
 also for a scan that would have ended within its timeout.

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /** How long the attempts of cross-arc reads ask the partitions to pause their commits. An attempt that validates ends its commit pause. */
 public final class CommitPausePolicy {
     private static final long MIN_FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-    public static final long MAX_FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(128);
+    private static final long MAX_FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(128);
 
     /** The first commit pause lasts for this many mean attempts. */
     private static final int PAUSE_TO_ATTEMPT_RATIO = 4;

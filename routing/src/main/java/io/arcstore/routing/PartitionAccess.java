@@ -27,6 +27,11 @@ public interface PartitionAccess {
         return false;
     }
 
+    /** Returns whether there is time to continue a scan that its partition has suspended. */
+    default boolean canResumeScan() {
+        return false;
+    }
+
     /** Returns whether the last scan of {@code key} found nothing. It is only a hint. */
     boolean wasEmpty(PartitionInterval key);
 

@@ -230,7 +230,9 @@ public final class ReadAttempt {
         for (int index = 0; index < partitionMergers.size(); index++) {
             ScanMerger merger = partitionMergers.get(index);
             ScanResult scanResult = result.results().get(index);
-            merger.addResult(partition, scanResult);
+            if (!access.canResumeScan() || !merger.tryResumeScan(partition, scanResult)) {
+                merger.addResult(partition, scanResult);
+            }
             access.recordScan(
                     partition,
                     PartitionInterval.of(partition, merger.getScan()),

@@ -98,6 +98,16 @@ final class ScanMerger {
         return new Scan(interval, scan.isDescending(), limit, scan.maxSegmentCount());
     }
 
+    /** If {@code result} is suspended, adds it, asks for the rest of the scan in a later step, and returns true. */
+    boolean tryResumeScan(Arc partition, ScanResult result) {
+        if (result.suspension() == null) {
+            return false;
+        }
+        documents.addAll(result.documents());
+        addRemainder(partition, result.suspension().boundary());
+        return true;
+    }
+
     void addResult(Arc partition, ScanResult result) {
         documents.addAll(result.documents());
         Scan part = clipScan(partition);
@@ -108,9 +118,7 @@ final class ScanMerger {
         } else if (result.hasMore()
                 && part.limit() < scan.limit()
                 && result.documents().size() == part.limit()) {
-            remainders.put(partition.id(), scan.withInterval(part.interval()).continueAfter(getLastPosition(result)));
-            unreadPartitions.add(partition);
-            sortUnreadPartitions();
+            addRemainder(partition, getLastPosition(result));
         } else if (result.hasMore()) {
             Position end = result.documents().isEmpty()
                     ? getEntryPoint(partition)
@@ -155,6 +163,14 @@ final class ScanMerger {
         return streamBefore(getEntryPoint(partition))
                 .mapToLong(ScanLimit::getReplyBytes)
                 .sum();
+    }
+
+    private void addRemainder(Arc partition, Position lastPosition) {
+        remainders.put(
+                partition.id(),
+                scan.withInterval(clipScan(partition).interval()).continueAfter(lastPosition));
+        unreadPartitions.add(partition);
+        sortUnreadPartitions();
     }
 
     private void sortUnreadPartitions() {

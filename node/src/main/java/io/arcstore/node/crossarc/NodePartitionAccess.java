@@ -28,6 +28,7 @@ final class NodePartitionAccess implements PartitionAccess {
     private final Position root;
     private final long commitPauseId;
     private final long commitPauseNanos;
+    private final long skipDeadlineNanos;
     private final Map<PartitionInterval, Long> sealIndexes = new LinkedHashMap<>();
 
     /** The objects that all attempts of a node share. */
@@ -35,12 +36,18 @@ final class NodePartitionAccess implements PartitionAccess {
             Scheduler scheduler, PartitionRouter router, ReadConfirmer confirmer, EmptyIntervals emptyIntervals) {}
 
     NodePartitionAccess(
-            Services services, ArcReplica coordinatorArc, Position root, long commitPauseId, long commitPauseNanos) {
+            Services services,
+            ArcReplica coordinatorArc,
+            Position root,
+            long commitPauseId,
+            long commitPauseNanos,
+            long skipDeadlineNanos) {
         this.services = services;
         this.coordinatorArc = coordinatorArc;
         this.root = root;
         this.commitPauseId = commitPauseId;
         this.commitPauseNanos = commitPauseNanos;
+        this.skipDeadlineNanos = skipDeadlineNanos;
     }
 
     int getSkippedScanCount() {
@@ -63,6 +70,11 @@ final class NodePartitionAccess implements PartitionAccess {
     @Override
     public void readVersion(Arc partition, Consumer<Response> callback) {
         sendRequest(createRead(partition, List.of(), ScanLimit.FULL_REPLY, 0), callback);
+    }
+
+    @Override
+    public boolean canResumeScan() {
+        return services.scheduler().getNanos() - skipDeadlineNanos < 0;
     }
 
     @Override

@@ -24,7 +24,6 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.Entry;
-import io.arcstore.routing.CommitPausePolicy;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -34,11 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the part of one partition in a cross-arc read. */
 final class PartitionReader {
-    /** The partitions of a root share it, because a coordinator runs their long scans one after another. */
-    private static final long SKIP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** It fits the commit pause of a repeated attempt. */
-    private static final long SKIP_TIMEOUT_AFTER_CONFLICT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** The partitions of a root share it, because a coordinator runs their long scans one after another. It resumes them while it has time. */
+    private static final long SKIP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
@@ -332,9 +328,7 @@ final class PartitionReader {
                     .getArcIndex()
                     .findOverlapping(Interval.ofSubtree(read.root()))
                     .size();
-            boolean isAfterConflict = read.commitPauseNanos() > CommitPausePolicy.MAX_FIRST_PAUSE_NANOS;
-            return (isAfterConflict ? SKIP_TIMEOUT_AFTER_CONFLICT_NANOS : SKIP_TIMEOUT_NANOS)
-                    / Math.max(2, partitionCount);
+            return SKIP_TIMEOUT_NANOS / Math.max(1, partitionCount);
         }
 
         @Override

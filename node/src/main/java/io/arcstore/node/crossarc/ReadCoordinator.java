@@ -41,7 +41,7 @@ final class ReadCoordinator {
     /** Readers that accept only a small result do not wait for a round that builds a large one. */
     private record RoundKey(Query query, boolean isSmallOnly) {}
 
-    private record Reader(ReplyChannel channel, Consumer<Response> responder) {}
+    private record Reader(ReplyChannel channel, long skipDeadlineNanos, Consumer<Response> responder) {}
 
     ReadCoordinator(
             NodeContext context,
@@ -62,15 +62,16 @@ final class ReadCoordinator {
         Query query = new Query(
                 Objects.requireNonNull(replicas.find(read.arcId())), Objects.requireNonNull(read.root()), read.scans());
         RoundKey key = new RoundKey(query, channel.getRequestClass() == RequestClass.SMALL);
+        Reader reader = new Reader(channel, context.getNanos() + channel.getSkipTimeoutNanos(), responder);
         List<Reader> waiting = waitingReaders.get(key);
         if (waiting == null ? waitingReaders.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
             context.counters().increment(Counter.OVERLOAD_REFUSALS);
             responder.accept(Response.ErrorResponse.of(
                     ErrorCode.OVERLOADED, "node " + context.nodeId() + " coordinates too many reads across arcs"));
         } else if (waiting == null) {
-            startRound(key, List.of(new Reader(channel, responder)));
+            startRound(key, List.of(reader));
         } else {
-            waiting.add(new Reader(channel, responder));
+            waiting.add(reader);
         }
     }
 
@@ -81,13 +82,21 @@ final class ReadCoordinator {
         // A round for small results takes nothing from its channel but the class.
         ReplyChannel channel =
                 readers.size() == 1 || key.isSmallOnly() ? readers.getFirst().channel() : ReplyChannel.UNBUFFERED;
-        new ReadRound(context, services, roundMemory, commitPausePolicy, query, channel, (response, releaseAction) -> {
-                    waitingReaders.remove(key);
-                    if (!waiting.isEmpty()) {
-                        startRound(key, waiting);
-                    }
-                    new Delivery(query, response, releaseAction).sendResponses(readers);
-                })
+        new ReadRound(
+                        context,
+                        services,
+                        roundMemory,
+                        commitPausePolicy,
+                        query,
+                        channel,
+                        readers.getFirst().skipDeadlineNanos(),
+                        (response, releaseAction) -> {
+                            waitingReaders.remove(key);
+                            if (!waiting.isEmpty()) {
+                                startRound(key, waiting);
+                            }
+                            new Delivery(query, response, releaseAction).sendResponses(readers);
+                        })
                 .start();
     }
 

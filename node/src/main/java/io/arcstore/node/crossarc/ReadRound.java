@@ -28,6 +28,11 @@ final class ReadRound implements ReadMemory.Requester {
     private static final int MAX_ATTEMPTS = 8;
     private static final long LAYOUT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** From this attempt on, a sequential read has the longest commit pause, and its long scans must end within that. */
+    private static final int FIRST_LIMITED_ATTEMPT_INDEX = 2;
+
+    private static final long PAUSED_SKIP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final NodePartitionAccess.Services services;
     private final NodeContext context;
     private final ReadMemory memory;
@@ -36,6 +41,7 @@ final class ReadRound implements ReadMemory.Requester {
     private final ReplyChannel channel;
     private final BiConsumer<Response, Runnable> callback;
     private final Set<String> contactedNodes = new LinkedHashSet<>();
+    private final long skipDeadlineNanos;
     private long reservedBytes;
     private Runnable releaseAction = () -> {};
     private int attemptIndex;
@@ -55,6 +61,7 @@ final class ReadRound implements ReadMemory.Requester {
             CommitPausePolicy commitPausePolicy,
             Query query,
             ReplyChannel channel,
+            long skipDeadlineNanos,
             BiConsumer<Response, Runnable> callback) {
         this.services = services;
         this.context = context;
@@ -63,6 +70,7 @@ final class ReadRound implements ReadMemory.Requester {
         this.query = query;
         this.channel = channel;
         this.callback = callback;
+        this.skipDeadlineNanos = skipDeadlineNanos;
     }
 
     void start() {
@@ -115,7 +123,13 @@ final class ReadRound implements ReadMemory.Requester {
                 query.coordinatorArc(),
                 query.root(),
                 context.random().nextLong(),
-                commitPausePolicy.getPauseNanos(attemptIndex, isSequential));
+                commitPausePolicy.getPauseNanos(attemptIndex, isSequential),
+                attemptIndex < FIRST_LIMITED_ATTEMPT_INDEX
+                        ? skipDeadlineNanos
+                        : startNanos
+                                + Math.min(
+                                        skipDeadlineNanos - startNanos,
+                                        PAUSED_SKIP_TIMEOUT_NANOS >> (attemptIndex - FIRST_LIMITED_ATTEMPT_INDEX)));
         private final ReadAttempt attempt = new ReadAttempt(access, reservedBytes, this);
 
         @Override

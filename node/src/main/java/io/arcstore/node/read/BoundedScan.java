@@ -35,7 +35,7 @@ public record BoundedScan(
 
         /** Returns how long the scans may skip deeper documents before they end with a {@link ScanResult.Suspension}. */
         default long getSkipTimeoutNanos() {
-            return getChannel().getReadTimeoutNanos() / 2;
+            return getChannel().getSkipTimeoutNanos();
         }
 
         /** Returns whether writes wait for these scans, which must then end before their commit pause does. */

@@ -22,6 +22,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ExpensiveReadTest extends Scenario {
     private static final ClusterConfig CONFIG = ClusterConfig.of(3, 1);
 
+    enum Layout {
+        UNSPLIT,
+        RANGES,
+        STRIPES
+    }
+
     ExpensiveReadTest() {
         super(CONFIG.withOptions(CONFIG.options()
                 .withMemory(CONFIG.options()
@@ -72,8 +78,13 @@ class ExpensiveReadTest extends Scenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-    void cursorsOfAShallowReadYieldEachChildOnce(boolean isDescending, boolean isSplit) {
+    @CsvSource({"false, UNSPLIT", "true, UNSPLIT", "false, RANGES", "true, RANGES", "false, STRIPES", "true, STRIPES"})
+    void cursorsOfAShallowReadYieldEachChildOnce(boolean isDescending, Layout layout) {
+        if (layout == Layout.STRIPES) {
+            cluster.getOperator().requestStripeSplit(ORDERS, 4).awaitValue();
+            cluster.awaitHealthy();
+            client.getProcess().getRouter().adoptTopology(cluster.getTopology());
+        }
         for (int start = 0; start < 10_000; start += 1000) {
             client.write(IntStream.range(start, start + 1000)
                             .mapToObj(
@@ -81,10 +92,14 @@ class ExpensiveReadTest extends Scenario {
                             .toList())
                     .awaitValue();
         }
-        if (isSplit) {
+        if (layout == Layout.RANGES) {
             splitBefore(ORDERS + "/4985");
             cluster.awaitHealthy();
         }
+        addDiskLatency(20 * MILLISECOND);
+        assertThat(readChildren(isDescending, null).subrings().getFirst().documents())
+                .as("a read that fits its timeout")
+                .hasSize(11);
         addDiskLatency(100 * MILLISECOND);
 
         List<Page> pages = new ArrayList<>(List.of(readChildren(isDescending, null)));
