@@ -23,3 +23,19 @@ A replacement now trains on the holdout too. A node that is left with fewer than
 and a snapshot and an import that still need the old one.
 
 On three nodes of 0.3.0 with a deadline of 20 s, nine files still held overwritten text after 40 s. After a mixed cluster, a rollback and the upgrade, none did, and the export was complete.
+
+## A second review
+
+| Finding | Fix | Test in `CompressedValuesTest` |
+|---|---|---|
+| A training could add a dictionary again during its erasure. New values then used it, and became unreadable with its deletion. | The deletion skips a dictionary that was added since the erasure began. | `dictionaryThatIsAddedAgainDuringItsErasureStaysReadable` |
+| A full disk stopped the rewrite, although compactions had room. | It rewrites and compacts one table at a time. | `dictionaryIsErasedOnAFullDisk` |
+| A slow snapshot delayed the erasure without bound. | It is refused after an eighth of the deadline, and requested again. So a move of one arc that takes over a day may never end. | `unfinishedImportIsRefusedInsteadOfDelayingTheErasure` |
+| Unrepaired damage delays the erasure. | None exists. A damaged table can hold the last copy of a document, in a block whose read error may end. That block cannot be rewritten now, nor read later without its dictionary. | `dictionaryIsErasedDespiteUnrepairedDamage`, an expected failure |
+
+These cases are safe, by reading:
+
+- A crash keeps a prefix of the batches, and the rewrite is flushed before the deletion. An ingestion is durable at once, but the node flushes before it, and with that its dictionary.
+- A step reads and rewrites under the write lock, so it undoes no write or delete.
+- The compaction waits for older snapshots.
+- Release 0.3.0 may use an old dictionary again, but the rewrite starts over at each start.

@@ -11,7 +11,7 @@ public interface DocumentImport {
     /** Adds documents in ascending order, after all earlier ones. Only {@link #abort} may precede {@code onAppended}. */
     void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended);
 
-    /** Returns whether an append has found the disk full, after which only {@link #abort} is allowed. */
+    /** Returns whether an append has found the disk full, or the import has outlasted its compression dictionary. Then only {@link #abort} is allowed. */
     boolean isOutOfSpace();
 
     /**

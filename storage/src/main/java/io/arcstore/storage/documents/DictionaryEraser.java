@@ -3,7 +3,6 @@ package io.arcstore.storage.documents;
 import io.arcstore.model.CompressionDictionary;
 import io.arcstore.storage.common.CallbackDispatcher;
 import io.arcstore.storage.common.WorkerPool;
-import io.arcstore.storage.documents.FullCompactionSchedule.Horizon;
 import io.arcstore.storage.encoding.ValueCompressor;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.rocksdb.RocksDBException;
@@ -23,7 +21,8 @@ import org.rocksdb.RocksDBException;
  *
  * <ol>
  *   <li>If it is the current one, it is replaced by one from the present documents, or by none.
- *   <li>Every value of an earlier dictionary is rewritten, once the imports that may add such values have ended.
+ *   <li>Every value of an earlier dictionary is rewritten, once the imports that may add such values have ended. An import
+ *       that does not finish in time is refused, and its node repeats it.
  *   <li>A compaction drops the old values, so that neither a snapshot nor a salvage can still read them.
  *   <li>The earlier dictionaries are deleted, and the metadata is compacted.
  *   <li>Their training times are deleted. Until then, a restart repeats the steps.
@@ -71,7 +70,7 @@ final class DictionaryEraser implements AutoCloseable {
             while (!dispatcher.isStopped()) {
                 if (dictionaries.listStoredIds().stream().anyMatch(id -> dictionaries.isExpired(id, lifetime))) {
                     replaceCurrentIfExpired(lifetime);
-                    eraseObsoleteDictionaries();
+                    eraseObsoleteDictionaries(erasureDeadline.dividedBy(8));
                 }
                 dispatcher.pauseUnlessStopped(
                         lifetime.dividedBy(CHECKS_PER_LIFETIME).toNanos());
@@ -102,26 +101,21 @@ final class DictionaryEraser implements AutoCloseable {
         });
     }
 
-    private void eraseObsoleteDictionaries() throws RocksDBException, IOException, InterruptedException {
+    private void eraseObsoleteDictionaries(Duration importTimeout)
+            throws RocksDBException, IOException, InterruptedException {
         Set<Integer> ids = new HashSet<>();
-        writer.writeInternalBatch(_ -> ids.addAll(dictionaries.listObsoleteIds()));
+        writer.writeInternalBatch(_ -> ids.addAll(dictionaries.beginErasure()));
         if (ids.isEmpty()) {
             return;
         }
-        waitUntil(importer.watchPendingImports());
+        waitUntil(importer.watchPendingImports(importTimeout));
         migrator.rewriteValues(ids);
         compactEarlierWrites(true);
-        AtomicBoolean isDeleted = new AtomicBoolean();
-        while (!isDeleted.get()) {
-            writer.writeInternalBatch(batch -> {
-                // The older values under a mark were not rewritten.
-                if (!writer.getDamageTable().isActive()) {
-                    dictionaries.deleteDictionaries(ids, database, batch);
-                    isDeleted.set(true);
-                }
-            });
-            dispatcher.pauseUnlessStopped(RETRY_NANOS);
-        }
+        writer.writeInternalBatch(batch -> {
+            // A salvage can have exposed values that were not rewritten, so the next erasure repeats all steps.
+            ids.removeIf(id -> writer.getDamageTable().isActive() || !dictionaries.isBeingErased(id));
+            dictionaries.deleteDictionaries(ids, database, batch);
+        });
         compactEarlierWrites(false);
         writer.writeInternalBatch(batch -> dictionaries.deleteTrainingTimes(ids, database, batch));
     }
@@ -130,17 +124,8 @@ final class DictionaryEraser implements AutoCloseable {
             throws RocksDBException, IOException, InterruptedException {
         AtomicLong sequence = new AtomicLong();
         writer.writeInternalBatch(_ -> sequence.set(database.rocks().getLatestSequenceNumber()));
-        while (measureHorizon().sequence() < sequence.get() || !reclaimer.tryFullCompaction(includesDocuments)) {
+        while (!reclaimer.tryFullCompaction(sequence.get(), includesDocuments)) {
             dispatcher.pauseUnlessStopped(RETRY_NANOS);
-        }
-    }
-
-    private Horizon measureHorizon() throws RocksDBException {
-        database.getAccessLock().lock();
-        try {
-            return Horizon.measureHorizon(database.rocks());
-        } finally {
-            database.getAccessLock().unlock();
         }
     }
 

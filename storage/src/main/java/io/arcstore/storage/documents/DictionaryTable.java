@@ -37,6 +37,9 @@ final class DictionaryTable implements AutoCloseable {
     private final Deque<ZstdDecompressCtx> idleContexts = new ConcurrentLinkedDeque<>();
     private volatile @Nullable ValueCompressor compressor;
 
+    /** Guarded by the write lock. */
+    private final Set<Integer> idsBeingErased = new HashSet<>();
+
     /** The finalizer of {@code preparedDictionary} frees it after a deletion. */
     private record Entry(CompressionDictionary dictionary, ZstdDictDecompress preparedDictionary) {}
 
@@ -104,13 +107,20 @@ final class DictionaryTable implements AutoCloseable {
     }
 
     /** Returns those of {@link #listStoredIds} that compress no new value. Only the holder of the write lock calls it. */
-    Set<Integer> listObsoleteIds() {
+    Set<Integer> beginErasure() {
         Set<Integer> ids = listStoredIds();
         ValueCompressor current = compressor;
         if (current != null) {
             ids.remove(current.getDictionary().id());
         }
+        idsBeingErased.clear();
+        idsBeingErased.addAll(ids);
         return ids;
+    }
+
+    /** Returns false if a training has added {@code id} again since {@link #beginErasure}, so that new values can need it. */
+    boolean isBeingErased(int id) {
+        return idsBeingErased.contains(id);
     }
 
     /** An unknown training time, or a clock that was set back, counts as an expiry. */
@@ -130,6 +140,7 @@ final class DictionaryTable implements AutoCloseable {
 
     /** Adds a dictionary that has been written. The one of the highest rank compresses new values. */
     void addDictionary(CompressionDictionary dictionary) {
+        idsBeingErased.remove(dictionary.id());
         Entry previous =
                 entriesById.put(dictionary.id(), new Entry(dictionary, new ZstdDictDecompress(dictionary.content())));
         if (previous != null && !Arrays.equals(previous.dictionary().content(), dictionary.content())) {

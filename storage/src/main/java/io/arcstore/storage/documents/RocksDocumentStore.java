@@ -86,7 +86,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                         writer.commitImport(arcId, imported, () -> disk.retryWhileFull(ingestion::ingestDocuments)));
         trainer = new DictionaryTrainer(database, writer, usage);
         trainingThread = new WorkerPool("arcstore-dictionary", 1, dispatcher);
-        migrator = new ValueMigrator(database, disk, writer, usage, dispatcher);
+        migrator = new ValueMigrator(database, disk, writer, usage, reclaimer, dispatcher);
         eraser = new DictionaryEraser(database, writer, trainer, migrator, importer, reclaimer, dispatcher);
         hasStoredBatches = database.rocks().getLatestSequenceNumber() > 0;
     }

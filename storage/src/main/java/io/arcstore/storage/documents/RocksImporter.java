@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,10 +93,19 @@ final class RocksImporter implements AutoCloseable {
         return started;
     }
 
-    /** Returns a condition that holds once each import that has started so far is ingested or aborted. */
-    BooleanSupplier watchPendingImports() {
+    /**
+     * Returns a condition that holds once each import that has started so far is ingested or aborted. After {@code timeout}, testing
+     * it refuses those that still await documents, as a full disk does.
+     */
+    BooleanSupplier watchPendingImports(Duration timeout) {
         List<TableImport> watched = List.copyOf(pendingImports);
-        return () -> watched.stream().noneMatch(pendingImports::contains);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        return () -> {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                watched.forEach(pending -> workers.submitTask(pending::refuseIfUnfinished));
+            }
+            return watched.stream().noneMatch(pendingImports::contains);
+        };
     }
 
     /** The writer thread of the store must have ended. */
@@ -233,6 +243,13 @@ final class RocksImporter implements AutoCloseable {
                 }
                 iterator.status();
                 database.writeBatch(batch);
+            }
+        }
+
+        private synchronized void refuseIfUnfinished() throws IOException {
+            if (openImports.contains(this)) {
+                isOutOfSpace = true;
+                deleteFile();
             }
         }
 

@@ -99,6 +99,10 @@ final class RocksOptions implements AutoCloseable {
         return (int) Math.min(maxCount, minCount + memoryBudgetBytes / BUDGET_BYTES_PER_THREAD);
     }
 
+    long getTargetTableBytes() {
+        return fileBytes;
+    }
+
     long getMemoryBudgetBytes() {
         return memoryBudgetBytes;
     }

@@ -58,6 +58,10 @@ final class SpaceReclaimer implements AutoCloseable {
     private boolean isFullCompactionDue;
     private long nextReportNanos = System.nanoTime();
 
+    private interface Compaction {
+        void run() throws RocksDBException, IOException;
+    }
+
     SpaceReclaimer(
             RocksDatabase database, DataDisk disk, FullCompactionSchedule schedule, CallbackDispatcher dispatcher) {
         this.database = database;
@@ -170,11 +174,25 @@ final class SpaceReclaimer implements AutoCloseable {
         }
     }
 
-    /** Compacts on the calling thread. Returns false if it must be repeated. */
-    boolean tryFullCompaction(boolean includesDocuments) throws RocksDBException, IOException {
+    /** Compacts on the calling thread. Returns false if it must be repeated, or a snapshot is older than {@code minSequence}. */
+    boolean tryFullCompaction(long minSequence, boolean includesDocuments) throws RocksDBException, IOException {
+        return tryCompaction(minSequence, () -> compactAllTables(includesDocuments));
+    }
+
+    /** Like {@link #tryFullCompaction}, for the documents between two keys. */
+    boolean tryRangeCompaction(long minSequence, byte[] startKey, byte[] endKey) throws RocksDBException, IOException {
+        return tryCompaction(
+                minSequence,
+                () -> database.rocks().compactRange(database.documents(), startKey, endKey, compactionOptions));
+    }
+
+    private boolean tryCompaction(long minSequence, Compaction compaction) throws RocksDBException, IOException {
         database.getAccessLock().lock();
         try {
-            compactAllTables(includesDocuments);
+            if (Horizon.measureHorizon(database.rocks()).sequence() < minSequence) {
+                return false;
+            }
+            compaction.run();
             return true;
         } catch (RocksDBException exception) {
             throwUnlessTransient(exception);

@@ -2,10 +2,12 @@ package io.arcstore.storage.documents;
 
 import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Position;
+import io.arcstore.protocol.DiskSpace;
 import io.arcstore.storage.common.CallbackDispatcher;
 import io.arcstore.storage.common.WorkerPool;
 import io.arcstore.storage.encoding.RecordCodec;
 import io.arcstore.storage.space.DataDisk;
+import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,6 +30,7 @@ final class ValueMigrator implements AutoCloseable {
     private final DataDisk disk;
     private final StoreWriter writer;
     private final UsageTable usage;
+    private final SpaceReclaimer reclaimer;
     private final CallbackDispatcher dispatcher;
     private final WorkerPool thread;
     private final AtomicBoolean isStarted = new AtomicBoolean();
@@ -39,11 +42,13 @@ final class ValueMigrator implements AutoCloseable {
             DataDisk disk,
             StoreWriter writer,
             UsageTable usage,
+            SpaceReclaimer reclaimer,
             CallbackDispatcher dispatcher) {
         this.database = database;
         this.disk = disk;
         this.writer = writer;
         this.usage = usage;
+        this.reclaimer = reclaimer;
         this.dispatcher = dispatcher;
         thread = new WorkerPool("arcstore-migrator", 1, dispatcher);
         database.scanMetadata(RecordCodec.MIGRATION_PREFIX, (_, value) -> firstPass.nextKey = value);
@@ -61,7 +66,7 @@ final class ValueMigrator implements AutoCloseable {
     }
 
     /** Returns when no value needs one of {@code obsoleteIds}. No new value may use them. */
-    void rewriteValues(Set<Integer> obsoleteIds) throws RocksDBException, InterruptedException {
+    void rewriteValues(Set<Integer> obsoleteIds) throws RocksDBException, IOException, InterruptedException {
         new Pass(obsoleteIds).runSteps();
     }
 
@@ -78,23 +83,50 @@ final class ValueMigrator implements AutoCloseable {
         private volatile byte[] nextKey = {0};
 
         private long pauseNanos;
+        private long lastStepSequence;
+
+        // What was rewritten since the disk became full.
+        private byte[] firstUncompactedKey = nextKey;
+        private long uncompactedBytes;
+        private long growthBytes;
 
         Pass(Set<Integer> obsoleteIds) {
             this.obsoleteIds = obsoleteIds;
         }
 
-        private void runSteps() throws RocksDBException, InterruptedException {
+        private void runSteps() throws RocksDBException, IOException, InterruptedException {
             while (nextKey.length > 0) {
                 pauseNanos = RETRY_NANOS;
-                // Until a compaction, a rewritten value takes space twice.
-                if (!disk.getSpace().isFull() && !writer.hasMarks()) {
+                if (!writer.hasMarks() && tryEnsureSpace()) {
                     writer.writeInternalBatch(this::fillStep);
                 }
                 dispatcher.pauseUnlessStopped(pauseNanos);
             }
         }
 
+        /**
+         * Returns whether a step may run. A rewritten value takes space twice until a compaction. So on a full disk only an erasure
+         * continues, one table at a time, and values that grow may not take the temporary space.
+         */
+        private boolean tryEnsureSpace() throws RocksDBException, IOException {
+            DiskSpace space = disk.getSpace();
+            long tableBytes = database.options().getTargetTableBytes();
+            if (!space.isFull()) {
+                growthBytes = 0;
+            } else if (obsoleteIds.isEmpty() || (space.isCritical() && growthBytes >= tableBytes)) {
+                return false;
+            } else if (uncompactedBytes < tableBytes) {
+                return true;
+            } else if (!reclaimer.tryRangeCompaction(lastStepSequence, firstUncompactedKey, nextKey)) {
+                return false;
+            }
+            firstUncompactedKey = nextKey;
+            uncompactedBytes = 0;
+            return true;
+        }
+
         private void fillStep(WriteBatch batch) throws RocksDBException {
+            lastStepSequence = database.rocks().getLatestSequenceNumber();
             if (writer.getDamageTable().isActive()) {
                 return;
             }
@@ -135,7 +167,10 @@ final class ValueMigrator implements AutoCloseable {
                             ? EncodedDocument.ofPlain(dictionaries.decompressDocument(stored))
                             : stored);
             if (compressed.dictionaryId() != stored.dictionaryId()) {
-                batch.put(key, RecordCodec.encodeValue(compressed));
+                byte[] rewritten = RecordCodec.encodeValue(compressed);
+                batch.put(key, rewritten);
+                uncompactedBytes += key.length + rewritten.length;
+                growthBytes += rewritten.length - value.length;
                 usage.recordRewrite(
                         RecordCodec.decodeKeyPrefix(key),
                         position,

@@ -12,6 +12,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.storage.TestEventLoop;
 import io.arcstore.storage.api.DocumentCursor;
 import io.arcstore.storage.api.DocumentImport;
@@ -288,6 +289,89 @@ class CompressedValuesTest extends StoreContract<RocksDocumentStore> {
         runUntil(() -> !isSecretStored());
 
         assertDocumentsAndUsage();
+    }
+
+    /** A training on unchanged documents yields the same dictionary again. */
+    @Test
+    void dictionaryThatIsAddedAgainDuringItsErasureStaysReadable() {
+        erasureDeadline = Duration.ofSeconds(1);
+        openTrackedStore();
+        writeAllRoots("order");
+        CompressionDictionary dictionary = trainDictionary().orElseThrow();
+        StoreSnapshot snapshot = store.openSnapshot();
+        writeBatch(List.of(new AddDictionary(dictionary), new StoreOperation.DeleteInterval(ARC_ID, 0, Interval.ALL)));
+        expected.clear();
+        writeRoots(1, "order");
+        runUntil(() -> listEncoded().stream().allMatch(document -> document.dictionaryId() == EncodedDocument.PLAIN));
+
+        writeBatch(List.of(new AddDictionary(dictionary)));
+        writeRoots(1, "order");
+        snapshot.close();
+        runUntil(() -> store.listDictionaries().isEmpty());
+
+        assertDocumentsAndUsage();
+    }
+
+    @Test
+    void unfinishedImportIsRefusedInsteadOfDelayingTheErasure() {
+        erasureDeadline = Duration.ofSeconds(1);
+        openTrackedStore();
+        DocumentImport slowImport = store.startImport(ARC_ID, 0);
+        writeAllRoots(SECRET);
+        writeBatch(List.of(new AddDictionary(trainDictionary().orElseThrow())));
+        awaitCallback(store::flush);
+        writeAllRoots("order");
+
+        runUntil(() -> !isSecretStored());
+
+        awaitCallback(callback -> slowImport.append(List.of(), true, callback));
+        assertThat(slowImport.isOutOfSpace()).isTrue();
+        assertDocumentsAndUsage();
+    }
+
+    @Test
+    void dictionaryIsErasedOnAFullDisk() throws Exception {
+        closeStore();
+        store = null;
+        try (var _ = TmpfsMount.mount(directory, 64)) {
+            try {
+                openTrackedStore();
+                writeAndDeleteSharedSecret(ROOT_COUNT);
+                closeStore();
+                Files.delete(directory.resolve("ballast"));
+                // The reserve is above 20 MiB.
+                Files.write(
+                        directory.resolve("filler"),
+                        new byte[(int) directory.toFile().getUsableSpace() - (19 << 20)]);
+                erasureDeadline = Duration.ofSeconds(1);
+                restartStore();
+                assertThat(disk.getSpace().isFull()).isTrue();
+
+                runUntil(() -> !isSecretStored());
+
+                assertDocumentsAndUsage();
+            } finally {
+                closeStore();
+            }
+        }
+    }
+
+    /** No fix exists; see journal/dictionary-erasure.md. */
+    @Test
+    @ExpectedFailure("whether the deleted text is stored beside unrepaired damage")
+    void dictionaryIsErasedDespiteUnrepairedDamage() {
+        writeAndDeleteSharedSecret(ROOT_COUNT);
+        writeBatch(List.of(new StoreOperation.MarkDamaged(0, Interval.ofDocument(expected.firstKey()))));
+        awaitCallback(store::flush);
+        erasureDeadline = Duration.ofSeconds(1);
+        restartStore();
+
+        long endNanos = System.nanoTime() + 5 * erasureDeadline.toNanos();
+        runUntil(() -> System.nanoTime() - endNanos > 0);
+
+        assertThat(isSecretStored())
+                .as("whether the deleted text is stored beside unrepaired damage")
+                .isFalse();
     }
 
     private Runnable startImport() {
