@@ -1,10 +1,13 @@
-# Without a free inode, deletes may free nothing (open)
+# Without a free inode, deletes freed nothing
 
 **Found by** an independent tester. A node grew to the last of 220 inodes, and half of its documents were deleted. In three of five runs puts still failed two minutes later.
 
-**Cause.** Only blocked writes and flushes get inodes from the ballast, and `DataDisk` takes all free ones back each second. A compaction needs new files before it frees any.
+**Cause.** Only blocked writes and flushes got inodes from the ballast, and `DataDisk` took all free ones back each second. A compaction needs new files before it frees any.
 
-**Not fixed.** Failed compactions could get ballast inodes while the refill pauses. But the number of their output files has no bound, so they could take the inodes that the log needs for deletes.
-That needs a budget like the one for bytes, which we have not tried. Until then an operator must free inodes.
+**Fix.** The ballast grows by four inodes for each table that compactions can write at once. A compaction that fails without inodes gets all but 48, which stay for the log, flushes and starts.
+The refill pauses until no compaction runs and none has failed for 3 s. A full disk also makes a compaction of little garbage due, whatever its free bytes.
 
-**Test.** `FullManifestTest.compactionGetsInodesFromTheBallast` is an expected failure.
+**Result and cost.** On a tmpfs with 300 inodes, puts stayed refused in 3 of 3 runs before, and resumed within 8 s in 3 of 3 after. That node is full at 35 MB instead of 135 MB.
+On a large disk the ballast holds about 400 inodes.
+
+**Test.** `FullManifestTest.compactionGetsInodesFromTheBallast`.

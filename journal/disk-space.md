@@ -103,6 +103,12 @@ The two parts were not measured separately. `FullOwnersTest` has the chain in th
 
 **Open:** admitted writes beyond the doubled limit, which many writers or batches of several megabytes can reach, still wait until a flush succeeds.
 
+### The log lost every throttled release
+
+The test failed again with `OUTCOME_UNKNOWN`, in 1 of 5 runs on an overloaded machine. Its node log was not kept. In 36 more runs one stalled for 8 s, and its thread dump showed the log writer waiting
+in `retryWhileFull` beside 27 MiB of ballast. Once the limiter granted less than a step, that method released the part and then slept for 50 ms, so the filler took all of it.
+It now sleeps before the release and writes right after it. `DataDiskTest.throttledWriteIsRepeatedBetweenEachReleaseAndTheNextDelay` failed before.
+
 ### Recovery after a failed write of the manifest
 
 `FullManifestTest` expects three flushes to fail on a full disk, and one succeeded in 12 of 29 runs under load. The store was right: it had released 1 to 2 MiB of ballast, and recovered.

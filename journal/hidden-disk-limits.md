@@ -13,5 +13,17 @@ An independent tester **found** the first case, and a review reported the others
 
 **Not a bug.** One full owner refuses every put of its arc, also a shrinking one. Each put takes space in the log and in a new table until a compaction, and each owner must store it.
 
-**Open.** Without its ballast, on a disk with no free byte, a node cannot flush or compact, so deletes free nothing. We know of no way to shrink a table without writing another.
-`FullManifestTest.deletesFreeSpaceAfterAnotherProgramHasTakenTheBallast` shows it. A quota that the free space does not show has the same effect, because the node learns of it too late to reserve its temporary space.
+## Deletes freed nothing under a quota
+
+A review of the documented limits found this. The ballast held the temporary space only below 16 GiB of spare bytes, and a quota does not show there. Now it always does, and a compaction that fails at a quota gets it.
+`DataDiskTest.compactionGetsItsTemporarySpaceUnderAQuota` shows that.
+
+We filled a btrfs quota of 900 MiB and deleted a third of the documents. Before, no put succeeded in 100 s. After, they resumed within 7 s. One run each.
+
+**Cost.** The ballast is as large as the tables, up to 5.2 GiB, on every disk. That node was full at 423 MiB of tables instead of 812 MiB.
+
+## What no fix can free
+
+Without its ballast, on a disk with no free byte, deletes free nothing. A table may go only after its surviving documents and the new manifest are stored, which takes space first.
+All that the node then holds is data, or the copies and parity that protect it. Deleting those would let one flipped bit lose documents, and the other program could take
+that space too. A second ballast would be lost like the first. `FullManifestTest.deletesFreeSpaceAfterAnotherProgramHasTakenTheBallast` stays an expected failure.

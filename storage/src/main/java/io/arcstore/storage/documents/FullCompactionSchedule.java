@@ -65,12 +65,12 @@ final class FullCompactionSchedule {
     boolean isDue(Horizon horizon, long tableBytes, long garbageBytes) {
         Horizon last = lastHorizon;
         Duration age = Duration.between(last.time(), Instant.now());
+        // At a quota or without inodes, the disk is full although it has spare bytes.
+        long spareBytes = disk.getSpace().isFull() ? 0 : disk.getSpace().spareBytes();
         return horizon.sequence() != last.sequence()
                 && (age.isNegative()
                         || age.compareTo(interval) >= 0
-                        || garbageBytes
-                                >= getMaxGarbageBytes(
-                                        tableBytes, disk.getSpace().spareBytes()));
+                        || garbageBytes >= getMaxGarbageBytes(tableBytes, spareBytes));
     }
 
     synchronized void recordCompaction(Horizon horizon) throws IOException {

@@ -83,7 +83,7 @@ public final class RocksDatabase implements AutoCloseable {
         this.disk = disk;
         copies = new FileCopies(directory);
         restorer = new TableRestorer(directory, copies);
-        listener = new RocksEventListener(copies, restorer);
+        listener = new RocksEventListener(copies, restorer, disk);
         options = new RocksOptions(memoryBudgetBytes, disk.getAvailableBytes());
         rootIterators = new RootIteratorPool(options::isBlockCacheFull);
         databaseOptions = options.createDatabaseOptions(isCreationAllowed).setListeners(List.of(listener));

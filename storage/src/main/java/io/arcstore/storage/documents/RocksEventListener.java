@@ -30,6 +30,7 @@ import org.rocksdb.TableFileDeletionInfo;
 final class RocksEventListener extends AbstractEventListener {
     private final FileCopies copies;
     private final TableRestorer restorer;
+    private final DataDisk disk;
     /** A job writes one table at a time. */
     private final Map<Integer, File> unfinishedTablesByJobId = new ConcurrentHashMap<>();
 
@@ -51,7 +52,7 @@ final class RocksEventListener extends AbstractEventListener {
         void onFailure(RocksDBException exception);
     }
 
-    RocksEventListener(FileCopies copies, TableRestorer restorer) {
+    RocksEventListener(FileCopies copies, TableRestorer restorer, DataDisk disk) {
         super(
                 EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED,
                 EnabledEventCallback.ON_TABLE_FILE_CREATED,
@@ -61,6 +62,7 @@ final class RocksEventListener extends AbstractEventListener {
                 EnabledEventCallback.ON_EXTERNAL_FILE_INGESTED);
         this.copies = copies;
         this.restorer = restorer;
+        this.disk = disk;
     }
 
     /** RocksDB does not report the end of a cancelled compaction. */
@@ -155,6 +157,8 @@ final class RocksEventListener extends AbstractEventListener {
             if (!restorer.restoreAfterFailure(result)) {
                 reportDamage(result);
             }
+        } else if (DataDisk.isOutOfSpace(result)) {
+            disk.releaseForCompaction();
         } else {
             reportIfFailure(result);
         }

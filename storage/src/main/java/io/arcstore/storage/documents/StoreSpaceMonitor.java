@@ -150,8 +150,11 @@ final class StoreSpaceMonitor implements AutoCloseable {
         reclaimer.reportGarbage(Horizon.measureHorizon(rocks), tables.fileBytes(), garbageBytes);
         long metadataBytes = rocks.getLongProperty(metadata, "rocksdb.live-sst-files-size");
         long compactionBytes = database.options().getCompactionBytes(tables.topLevelBytes());
-        long backlogBytes = Math.min(tables.fileBytes(), compactionBytes)
-                - Math.min(tables.fileBytes(), database.options().getCompactionBytes(0));
+        long outputBytes = Math.min(tables.fileBytes(), database.options().getCompactionBytes(0));
+        long backlogBytes = Math.min(tables.fileBytes(), compactionBytes) - outputBytes;
+        boolean isCompactionRunning = rocks.getLongProperty("rocksdb.num-running-compactions") > 0;
+        disk.setCompactionState(
+                (int) ((outputBytes + backlogBytes) / database.options().getTargetTableBytes()), isCompactionRunning);
         return new StoreFootprint(
                 ParitySidecar.addSidecarBytes(tables.fileBytes()),
                 tables.getCompressionRatio(live),
@@ -163,7 +166,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
                 isFlushDue
                         || reclaimer.isBusy()
                         || rocks.getAggregatedLongProperty("rocksdb.compaction-pending") > 0
-                        || rocks.getLongProperty("rocksdb.num-running-compactions") > 0);
+                        || isCompactionRunning);
     }
 
     private void pauseIfContended() {

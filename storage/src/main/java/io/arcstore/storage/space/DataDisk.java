@@ -35,6 +35,9 @@ public final class DataDisk implements AutoCloseable {
 
     private static final Duration LIMIT_PROBE_INTERVAL = Duration.ofSeconds(1);
 
+    /** A failed compaction is repeated within this time. */
+    private static final Duration COMPACTION_RETRY_TIMEOUT = Duration.ofSeconds(3);
+
     /** Only a start gets this part of the ballast. */
     private static final long START_BALLAST_BYTES = 6 << 20;
 
@@ -60,7 +63,16 @@ public final class DataDisk implements AutoCloseable {
     private StoreFootprint lastFootprint = StoreFootprint.EMPTY;
     private long resumeNanos = System.nanoTime();
     private long nextLimitProbeNanos = resumeNanos;
-    private boolean isInodeBallastComplete;
+    private long compactionRetryDeadlineNanos = resumeNanos;
+    private int compactionTableCount;
+    private boolean isCompactionRunning;
+
+    /** Whether a compaction uses the ballast at a hidden limit, so that neither a probe nor a refill may take it. */
+    private boolean isReleasedForCompaction;
+
+    /** The value of {@code compactionTableCount} for which the inode ballast is complete, or -1. */
+    private int reservedTableCount = -1;
+
     private boolean isQuotaSuspected;
     private boolean isAtHiddenLimit;
 
@@ -146,11 +158,13 @@ public final class DataDisk implements AutoCloseable {
     }
 
     /**
-     * Runs {@code operation}, and repeats it while it fails for lack of space: at once with a step of the ballast, if the
-     * limiter allows one, or else after a delay. After {@link #close} the failure is thrown.
+     * Runs {@code operation}, and repeats it with a step of the ballast while it fails for lack of space. If the limiter allowed
+     * less, a delay precedes the next release. None follows a release, which another program would take meanwhile. After
+     * {@link #close} the failure is thrown.
      */
     public <T extends @Nullable Object, E extends Exception> T retryWhileFull(Operation<T, E> operation) throws E {
         boolean hasWaited = false;
+        boolean isThrottled = false;
         while (true) {
             try {
                 return operation.run();
@@ -159,13 +173,14 @@ public final class DataDisk implements AutoCloseable {
                     throw failure;
                 }
             }
-            if (!releaseForBlockedWrite(RELEASE_STEP_BYTES)) {
+            if (isThrottled) {
                 if (!hasWaited) {
                     LOGGER.error("The disk of {} has no free byte. Writes and deletes wait for space.", directory);
                     hasWaited = true;
                 }
                 LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
+            isThrottled = !releaseForBlockedWrite(RELEASE_STEP_BYTES);
         }
     }
 
@@ -180,6 +195,32 @@ public final class DataDisk implements AutoCloseable {
     /** Releases ballast for a flush that has found the disk full, also the part that compactions never get. */
     public synchronized void releaseForFlush() {
         var _ = releaseForBlockedWrite(lastFootprint.flushBytes() / 2);
+    }
+
+    /** {@code maxTableCount} is the number of tables that the compactions which can run together write. */
+    public synchronized void setCompactionState(int maxTableCount, boolean isRunning) {
+        compactionTableCount = maxTableCount;
+        isCompactionRunning = isRunning;
+    }
+
+    /** Releases inodes or temporary space if a compaction has failed at a limit that the free space does not show. */
+    public synchronized void releaseForCompaction() {
+        try {
+            boolean lacksInodes = inodeBallast.releaseForCompaction();
+            boolean isAtQuota = isQuotaReached(measureBudget(lastFootprint), 0);
+            if (isAtQuota) {
+                isQuotaSuspected = true;
+                releaseTemporarySpace();
+            }
+            if (lacksInodes || isAtQuota) {
+                reservedTableCount = -1;
+                isAtHiddenLimit = true;
+                isReleasedForCompaction = true;
+                compactionRetryDeadlineNanos = System.nanoTime() + COMPACTION_RETRY_TIMEOUT.toNanos();
+            }
+        } catch (IOException failure) {
+            logFailure(failure);
+        }
     }
 
     /** Releases the ballast that holds temporary space. The next measurement takes back all but the headroom. */
@@ -225,16 +266,24 @@ public final class DataDisk implements AutoCloseable {
 
     /** After a blocked write, tests for the limits that the free space does not show: a quota, and the number of inodes. */
     private void probeHiddenLimits(DiskBudget budget) throws IOException {
-        if (isAtHiddenLimit && System.nanoTime() - nextLimitProbeNanos < 0) {
+        isReleasedForCompaction &= isCompactionRunning || System.nanoTime() - compactionRetryDeadlineNanos < 0;
+        if (isReleasedForCompaction || (isAtHiddenLimit && System.nanoTime() - nextLimitProbeNanos < 0)) {
             return;
         }
         nextLimitProbeNanos = System.nanoTime() + LIMIT_PROBE_INTERVAL.toNanos();
-        long probeBytes = DiskBudget.MIN_BALLAST_BYTES + budget.getStepBytes();
-        isQuotaSuspected = isQuotaSuspected
-                && budget.freeBytes() > 2 * probeBytes
-                && !BallastFile.canAllocate(directory, probeBytes);
-        isInodeBallastComplete = isInodeBallastComplete || inodeBallast.tryFill();
-        isAtHiddenLimit = isQuotaSuspected || !isInodeBallastComplete;
+        if (isQuotaSuspected) {
+            isQuotaSuspected = isQuotaReached(budget, budget.getMaxBallastBytes() - budget.ballastBytes());
+        }
+        if (reservedTableCount < compactionTableCount && inodeBallast.tryFill(compactionTableCount)) {
+            reservedTableCount = compactionTableCount;
+        }
+        isAtHiddenLimit = isQuotaSuspected || reservedTableCount < compactionTableCount;
+    }
+
+    /** Returns whether an allocation of a margin and {@code missingBallastBytes} fails although the free space suffices. */
+    private boolean isQuotaReached(DiskBudget budget, long missingBallastBytes) throws IOException {
+        long probeBytes = DiskBudget.MIN_BALLAST_BYTES + budget.getStepBytes() + missingBallastBytes;
+        return probeBytes > 0 && budget.freeBytes() > 2 * probeBytes && !BallastFile.canAllocate(directory, probeBytes);
     }
 
     private void resizeBallast(DiskBudget budget) throws IOException {
@@ -264,7 +313,7 @@ public final class DataDisk implements AutoCloseable {
     /** Returns whether all of {@code requestedBytes} was granted. Another program can win every release, so each is charged to the limiter. */
     private synchronized boolean releaseForBlockedWrite(long requestedBytes) {
         isQuotaSuspected = true;
-        isInodeBallastComplete = false;
+        reservedTableCount = -1;
         // With ample space the next measurement is a second away, in which admitted writes could take all ballast.
         LockSupport.unpark(pollingThread);
         try {

@@ -15,13 +15,28 @@ record InodeBallast(Path directory) {
     /** The tables of one flush, with their copies and sidecars. */
     private static final int FILES_PER_RELEASE = 8;
 
+    /** A table, its copy and its sidecar, and a margin for tables below the target size. */
+    private static final int FILES_PER_TABLE = 4;
+
+    /** Compactions never get these. They are for the log, for flushes and for starts. */
+    private static final int MIN_FILES_AFTER_COMPACTION_RELEASE = 48;
+
     static InodeBallast of(Path dataDirectory) {
         return new InodeBallast(dataDirectory.resolve("ballast-inodes"));
     }
 
-    /** Creates the missing files, and returns false if the file system has no room for all. */
-    boolean tryFill() throws IOException {
-        return tryCreateFiles(FILE_COUNT - listFiles().size());
+    /** Creates the missing files, with those for {@code compactionTableCount} tables. Returns false if the file system has no room for all. */
+    boolean tryFill(int compactionTableCount) throws IOException {
+        return tryCreateFiles(FILE_COUNT
+                + FILES_PER_TABLE * compactionTableCount
+                - listFiles().size());
+    }
+
+    /** Releases the inodes for compactions if few are free, and returns whether that is so. */
+    boolean releaseForCompaction() throws IOException {
+        boolean lacksInodes = !tryCreateFiles(FILES_PER_RELEASE);
+        deleteFiles(lacksInodes ? Integer.MAX_VALUE : FILES_PER_RELEASE, MIN_FILES_AFTER_COMPACTION_RELEASE);
+        return lacksInodes;
     }
 
     /** Releases as many inodes as a start lacks. */
@@ -38,10 +53,14 @@ record InodeBallast(Path directory) {
     private void ensureFreeInodes(int inodeCount, int retainedCount) throws IOException {
         if (Files.isDirectory(directory)) {
             var _ = tryCreateFiles(inodeCount);
-            for (Path file :
-                    listFiles().stream().skip(retainedCount).limit(inodeCount).toList()) {
-                Files.deleteIfExists(file);
-            }
+            deleteFiles(inodeCount, retainedCount);
+        }
+    }
+
+    private void deleteFiles(int maxCount, int retainedCount) throws IOException {
+        for (Path file :
+                listFiles().stream().skip(retainedCount).limit(maxCount).toList()) {
+            Files.deleteIfExists(file);
         }
     }
 

@@ -3,7 +3,6 @@ package io.arcstore.storage.documents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.testing.ExpectedFailure;
@@ -36,8 +35,8 @@ class FullManifestTest {
     @Test
     @Timeout(120)
     void repeatedFlushSucceedsOnceSpaceIsFree() throws Exception {
-        mountSmallDisk();
-        try (ModelledStore store = new ModelledStore(directory)) {
+        try (var _ = TmpfsMount.mount(directory, 32);
+                ModelledStore store = new ModelledStore(directory)) {
             RocksDatabase database = store.getStore().getDatabase();
             failManifestWrite(store, database);
             for (int attempt = 0; attempt < 3; attempt++) {
@@ -49,8 +48,6 @@ class FullManifestTest {
 
             assertThat(database.rocks().getAggregatedLongProperty("rocksdb.num-immutable-mem-table"))
                     .isZero();
-        } finally {
-            unmountDisk();
         }
     }
 
@@ -58,8 +55,8 @@ class FullManifestTest {
     @Timeout(120)
     @ExpectedFailure("the free bytes after the deletes")
     void deletesFreeSpaceAfterAnotherProgramHasTakenTheBallast() throws Exception {
-        mountSmallDisk();
-        try (ModelledStore store = new ModelledStore(directory)) {
+        try (var _ = TmpfsMount.mount(directory, 32);
+                ModelledStore store = new ModelledStore(directory)) {
             store.writeLastLevelTable(4000);
             Path filler = directory.resolve("filler");
             fillAllButPages(0);
@@ -76,18 +73,15 @@ class FullManifestTest {
             assertThat(directory.toFile().getUsableSpace())
                     .as("the free bytes after the deletes")
                     .isGreaterThanOrEqualTo(1 << 20);
-        } finally {
-            unmountDisk();
         }
     }
 
     /** Deletes free nothing without a compaction. */
     @Test
     @Timeout(120)
-    @ExpectedFailure("(?s)the compaction without a free inode.*No space left")
     void compactionGetsInodesFromTheBallast() throws Exception {
-        mountSmallDisk();
-        try (ModelledStore store = new ModelledStore(directory)) {
+        try (var _ = TmpfsMount.mount(directory, 32);
+                ModelledStore store = new ModelledStore(directory)) {
             store.writeLastLevelTable(100);
             RocksDatabase database = store.getStore().getDatabase();
             assertThat(directory.resolve("ballast-inodes")).isNotEmptyDirectory();
@@ -108,19 +102,12 @@ class FullManifestTest {
             }
             DurableFiles.deleteDirectory(directory.resolve("fillers"));
             assertThat(failure).as("the compaction without a free inode").isNull();
-        } finally {
-            unmountDisk();
         }
     }
 
-    private void mountSmallDisk() throws IOException, InterruptedException {
-        assumeTrue(runCommand("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", directory.toString()), "needs root");
-    }
-
     /** Returns the tables, copies and sidecars as open files, whose deletion frees no inode. */
-    private List<FileChannel> takeFreeInodes() throws IOException, InterruptedException {
-        assertThat(runCommand("mount", "-o", "remount,nr_inodes=500", directory.toString()))
-                .isTrue();
+    private List<FileChannel> takeFreeInodes() throws IOException {
+        new TmpfsMount(directory).limitInodes(500);
         List<Path> files = new ArrayList<>(DurableFiles.listFiles(directory, "*.sst"));
         files.addAll(DurableFiles.listFiles(directory.resolve("copies"), "*"));
         List<FileChannel> openFiles = new ArrayList<>();
@@ -138,10 +125,6 @@ class FullManifestTest {
             }
         });
         return openFiles;
-    }
-
-    private void unmountDisk() throws IOException, InterruptedException {
-        assertThat(runCommand("umount", "--lazy", directory.toString())).isTrue();
     }
 
     /** Flushes with one free page for the table of each column family, until the manifest needs a page too. */
@@ -194,9 +177,5 @@ class FullManifestTest {
             }
         }
         return hasNewFile;
-    }
-
-    private static boolean runCommand(String... command) throws IOException, InterruptedException {
-        return new ProcessBuilder(command).start().waitFor() == 0;
     }
 }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +30,55 @@ class DataDiskTest {
 
         assertThat(attemptCount).hasValue(20);
         assertThat(Files.size(directory.resolve(BallastFile.NAME))).isEqualTo(6 << 20);
+    }
+
+    /** Another program takes whatever stays free during a delay. */
+    @Test
+    @Timeout(60)
+    void throttledWriteIsRepeatedBetweenEachReleaseAndTheNextDelay() throws Exception {
+        BallastFile ballast = new BallastFile(directory.resolve(BallastFile.NAME));
+        ballast.resizeTo(64 << 20);
+        AtomicLong ballastBytesAtAttempt = new AtomicLong();
+        AtomicBoolean isFull = new AtomicBoolean(true);
+        try (DataDisk disk = DataDisk.open(directory)) {
+            Thread writer = Thread.ofPlatform()
+                    .start(() -> disk.runWithSpace(() -> {
+                        ballastBytesAtAttempt.set(ballast.getByteCount());
+                        if (isFull.get()) {
+                            throw new UncheckedIOException(noSpace);
+                        }
+                    }));
+            long attemptBytes;
+            long currentBytes;
+            do {
+                attemptBytes = ballastBytesAtAttempt.get();
+                currentBytes = ballast.getByteCount();
+            } while (writer.getState() != Thread.State.TIMED_WAITING
+                    || attemptBytes != ballastBytesAtAttempt.get()
+                    || currentBytes != ballast.getByteCount());
+            isFull.set(false);
+            writer.join();
+
+            assertThat(currentBytes).isEqualTo(attemptBytes);
+        }
+    }
+
+    /** The probe fails as under a quota, although the free space is ample. */
+    @Test
+    void compactionGetsItsTemporarySpaceUnderAQuota() throws IOException {
+        BallastFile ballast = new BallastFile(directory.resolve(BallastFile.NAME));
+        try (DataDisk disk = DataDisk.open(directory)) {
+            disk.setCompactionState(0, true);
+            disk.setStorePoller(() -> new StoreFootprint(20 << 20, 1, 0, 20 << 20, 0, 0, false));
+            assertThat(ballast.getByteCount()).isGreaterThanOrEqualTo(DiskBudget.MIN_BALLAST_BYTES + (20 << 20));
+            Files.createSymbolicLink(directory.resolve("ballast.tmp"), Path.of("/dev/full"));
+
+            disk.releaseForCompaction();
+            disk.applyBudget();
+
+            assertThat(ballast.getByteCount()).isEqualTo(DiskBudget.MIN_BALLAST_BYTES);
+            assertThat(disk.getSpace().isFull()).isTrue();
+        }
     }
 
     @Test
