@@ -9,5 +9,7 @@ So while a rollback to 0.2.0 is possible, `RollbackCopies` copies each retained 
 
 Test: `LostCommitsTest.retainedRangeThatARollbackDeletesIsSavedByAnOverride`. Cost: one uncompressed copy of each such range, only before the finalization of an upgrade from 0.2.0.
 
-The copy starts within a second after the range is retained. A node that is rolled back before it is complete, or whose disk is full, keeps only the part that was written
-(`retainedRangeSurvivesARollbackBeforeItsCopyIsComplete`).
+At first the copy started after the range was retained, so a rollback during the copy, or on a full disk, still deleted documents. Now the copy precedes the snapshot or the deletion that skips the split.
+Until then 0.2.0 finds an ordinary lagging replica. Test: `RollbackCopyTest`. Cost: a node that cannot write the copy stays behind on those arcs until it can, or until the finalization.
+
+A range that 0.3.0 has retained is copied at the next start, as before. Nothing can precede its creation.
