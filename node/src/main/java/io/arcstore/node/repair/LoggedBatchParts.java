@@ -42,9 +42,15 @@ final class LoggedBatchParts {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoggedBatchParts.class);
 
     /** Bounds the mutations in memory. Each such amount goes to files with the next higher id. */
-    private static final long MAX_FILE_BYTES = 16 << 20;
+    private static final long MAX_FILE_BYTES = 4 << 20;
 
     private record Call(String nodeId, SaveBatchParts request) {}
+
+    private record Save(
+            SaveBatchParts request,
+            Map<Long, Long> finishedIndexesByArcId,
+            List<Mutation> mutations,
+            Consumer<Response> callback) {}
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
@@ -55,7 +61,13 @@ final class LoggedBatchParts {
     /** The calls of blocked replicas that have succeeded or are in flight. */
     private final Set<Call> startedCalls = new HashSet<>();
 
+    private final List<Save> queuedSaves = new ArrayList<>();
+    private final List<Runnable> waitingTasks = new ArrayList<>();
+    private boolean isScanning;
+
+    // Owned by the worker thread while isScanning.
     private long lastFileId;
+    private long collectedBytes;
 
     LoggedBatchParts(NodeContext context, ReplicaRegistry replicas, LogStore logStore, SavedFiles files) {
         this.context = context;
@@ -87,13 +99,35 @@ final class LoggedBatchParts {
 
     void onRequest(SaveBatchParts request, Consumer<Response> responder) {
         deduplicator.runOnce(request, responder, callback -> {
-            Map<Long, Long> finishedIndexesByArcId = findFinishedIndexes(request);
-            long timeMillis = context.scheduler().getWallClockMillis();
-            context.store()
-                    .computeOffLoop(
-                            () -> DocumentSaver.runFileTask(
-                                    () -> saveParts(request, finishedIndexesByArcId, timeMillis)),
-                            callback);
+            queuedSaves.add(new Save(request, findFinishedIndexes(request), new ArrayList<>(), callback));
+            startScan();
+        });
+    }
+
+    /** Runs {@code task} once the files of all requests so far are complete. */
+    void runAfterScans(Runnable task) {
+        waitingTasks.add(task);
+        startScan();
+    }
+
+    /** One scan serves all queued requests, so that a checkpoint does not overtake those of a root with many partitions. */
+    private void startScan() {
+        if (isScanning) {
+            return;
+        }
+        if (queuedSaves.isEmpty()) {
+            waitingTasks.forEach(context.scheduler()::defer);
+            waitingTasks.clear();
+            return;
+        }
+        isScanning = true;
+        List<Save> saves = List.copyOf(queuedSaves);
+        queuedSaves.clear();
+        lastFileId = Math.max(lastFileId, context.scheduler().getWallClockMillis());
+        context.store().computeOffLoop(() -> DocumentSaver.runFileTask(() -> scanLog(saves)), response -> {
+            isScanning = false;
+            saves.forEach(save -> save.callback().accept(response));
+            startScan();
         });
     }
 
@@ -150,53 +184,51 @@ final class LoggedBatchParts {
         return Map.of();
     }
 
-    private synchronized Response saveParts(
-            SaveBatchParts request, Map<Long, Long> finishedIndexesByArcId, long timeMillis) throws IOException {
-        lastFileId = Math.max(lastFileId, timeMillis);
-        PartCollector collector = new PartCollector(request);
+    private Response scanLog(List<Save> saves) throws IOException {
+        collectedBytes = 0;
         logStore.scanRecords(record -> {
             if (WalCodec.decode(record) instanceof WalRecord.EntriesAppended(ReplicaId id, LogSlice slice)) {
-                long finishedCount = finishedIndexesByArcId.getOrDefault(id.arcId(), 0L) - slice.previousIndex();
-                slice.entries().stream().skip(Math.max(0, finishedCount)).forEach(collector::addEntry);
+                long index = slice.previousIndex();
+                for (Entry entry : slice.entries()) {
+                    index++;
+                    if (UnappliedWrites.decodeCommand(entry) instanceof Command.BeginTransaction begin) {
+                        collectParts(saves, id.arcId(), index, begin);
+                    }
+                }
             }
         });
-        collector.writeFiles();
+        writeFiles(saves);
         return new Response.Done();
     }
 
-    private final class PartCollector {
-        private final SaveBatchParts request;
-        private final List<Mutation> mutations = new ArrayList<>();
-        private long byteCount;
-
-        PartCollector(SaveBatchParts request) {
-            this.request = request;
-        }
-
-        void addEntry(Entry entry) {
-            if (UnappliedWrites.decodeCommand(entry) instanceof Command.BeginTransaction begin) {
+    private void collectParts(List<Save> saves, long arcId, long index, Command.BeginTransaction begin) {
+        for (Save save : saves) {
+            if (index > save.finishedIndexesByArcId().getOrDefault(arcId, 0L)) {
                 List<Mutation> parts = begin.writes().stream()
                         .flatMap(write -> write.mutations().stream())
-                        .filter(mutation -> request.extent().overlaps(mutation.getInterval()))
+                        .filter(mutation -> save.request().extent().overlaps(mutation.getInterval()))
                         .toList();
-                mutations.addAll(parts);
-                byteCount += Mutation.countBytes(parts);
-            }
-            if (byteCount >= MAX_FILE_BYTES) {
-                writeFiles();
+                save.mutations().addAll(parts);
+                collectedBytes += Mutation.countBytes(parts);
             }
         }
+        if (collectedBytes >= MAX_FILE_BYTES) {
+            writeFiles(saves);
+        }
+    }
 
-        void writeFiles() {
+    private void writeFiles(List<Save> saves) {
+        for (Save save : saves) {
+            long arcId = save.request().arcId();
             try {
-                new MutationSaver(files, request.arcId(), ++lastFileId, /* isPending= */ false)
-                        .saveEarlierMutations(mutations);
+                new MutationSaver(files, arcId, ++lastFileId, /* isPending= */ false)
+                        .saveEarlierMutations(save.mutations());
             } catch (IOException failure) {
-                LOGGER.error("Cannot save the parts of batches that arc {} may have lost.", request.arcId(), failure);
+                LOGGER.error("Cannot save the parts of batches that arc {} may have lost.", arcId, failure);
                 throw new UncheckedIOException(failure);
             }
-            mutations.clear();
-            byteCount = 0;
+            save.mutations().clear();
         }
+        collectedBytes = 0;
     }
 }

@@ -127,7 +127,7 @@ public final class RepairService {
             case ScrubRequest.CompareReplicas compare ->
                 scrubber.compareReplicas(compare.arcId(), bytesPerSecond, responder);
             case ScrubRequest.RepairDamage repair -> repairer.requestPass(repair.acceptsLoss(), responder);
-            case ScrubRequest.ListSavedFiles _ -> saver.listFiles(responder);
+            case ScrubRequest.ListSavedFiles _ -> batchParts.runAfterScans(() -> saver.listFiles(responder));
             case ScrubRequest.SaveRetainedRanges save -> saveRetainedRanges(save.arcId(), responder);
         }
     }

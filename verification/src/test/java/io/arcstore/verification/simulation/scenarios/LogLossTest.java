@@ -9,6 +9,7 @@ import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.raft.RaftMessage;
+import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
@@ -83,6 +84,31 @@ class LogLossTest extends Scenario {
                         .filter(value -> !value.equals(lostValue))
                         .toList())
                 .isEqualTo(List.of(NEW_VALUE));
+    }
+
+    @Test
+    void coordinatorSavesALostPartOfABatchBeforeItsNextCheckpoint() {
+        moveArc(splitBefore(PROFILE), OTHER_NODES);
+        client.write(List.of(Mutation.put(BILLING, createValue(1)), Mutation.put(PROFILE, OLD_VALUE)))
+                .awaitValue();
+        // The record of this put shows a restart that the batch before it is committed.
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        cluster.runFor(SECOND);
+        Map<String, Integer> startIndexes = countLogRecords(OTHER_NODES);
+        client.write(List.of(Mutation.put(BILLING, createValue(2)), Mutation.put(PROFILE, NEW_VALUE)))
+                .awaitValue();
+        cluster.runFor(SECOND);
+        OTHER_NODES.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
+        restartWithLostLogRecords(startIndexes, countLogRecords(OTHER_NODES));
+        cluster.runFor(90 * SECOND);
+        assertThat(cluster.getNode("n1").copyDisk().formatLog()).doesNotContain(NEW_VALUE);
+
+        checker.allowLostCommits();
+        OTHER_NODES.forEach(nodeId -> callNode(nodeId, new Request.DeclareNodesLost(List.of(), true)));
+        cluster.awaitHealthy();
+
+        cluster.createClient().put(PROFILE, createValue(3)).awaitValue();
+        assertThat(listSavedValues("n1")).containsExactly(NEW_VALUE);
     }
 
     @Test
