@@ -1,4 +1,4 @@
-# Open: a gateway closes connections whose writes are in progress
+# A gateway closed connections whose writes were in progress
 
 **Found by** an independent tester.
 
@@ -6,6 +6,7 @@
 
 **Cause.** `EvictingBudget` closes the oldest holder whatever its state. That applies to the budget for heads and to the limit on connections.
 
-**Not fixed.** Exempting such connections needs a refusal with `OVERLOADED` before the handler starts, or their memory is unbounded again.
+**Fix.** A connection is pinned in both budgets while the handler of an authenticated request runs, which the timeout of its call bounds. Pinned connections get seven eighths of a
+budget. A further request gets `OVERLOADED` before its handler starts, and so does one whose connection has just been evicted.
 
-**Test.** `HttpMemoryTest.connectionWithAWriteInProgressIsNotEvicted`, which uses the limit on connections, is an expected failure.
+**Test.** `HttpMemoryTest.connectionWithAWriteInProgressIsNotEvicted` and `writeWhoseHeadExceedsTheBudgetOfActiveRequestsIsRefused`.

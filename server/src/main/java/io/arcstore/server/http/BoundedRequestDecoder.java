@@ -46,10 +46,10 @@ final class BoundedRequestDecoder extends HttpRequestDecoder {
         this.onHeldBytesChanged = onHeldBytesChanged;
     }
 
-    /** Returns an upper bound of the memory that the input takes beyond that of an ordinary connection. */
+    /** Returns an upper bound of the memory that the input takes beyond that of an ordinary connection. A buffer counts once it has outlived its read. */
     long getHeldBytes() {
         return RETAINED_HEAD_COUNT * Math.max(0, maxHeadBytes - UNCOUNTED_HEAD_BYTES)
-                + Math.max(internalBuffer().capacity(), isPaused ? inputCapacity : 0);
+                + (isDecoding ? 0 : Math.max(internalBuffer().capacity(), isPaused ? inputCapacity : 0));
     }
 
     /** Stops or continues both reading and decoding. Continuing may deliver messages before it returns. */

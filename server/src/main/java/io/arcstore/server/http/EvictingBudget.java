@@ -8,15 +8,17 @@ import java.util.SequencedSet;
 
 /**
  * Bounds a resource that any client can hold without a token, for as long as it likes. A refusal at the limit would let such
- * clients shut out all others, so the accounts that have held their share longest without progress are evicted. It is thread-safe.
+ * clients shut out all others, so the accounts that have held their share longest without progress are evicted. A pinned
+ * account, which waits for the server, is not evicted for another. It is thread-safe.
  */
 final class EvictingBudget {
     private final long limit;
 
-    /** The accounts with a usage, in the order of eviction. */
+    /** The unpinned accounts with a usage, in the order of eviction. */
     private final SequencedSet<Account> holders = new LinkedHashSet<>();
 
     private long totalUsage;
+    private long pinnedUsage;
 
     EvictingBudget(long limit) {
         this.limit = limit;
@@ -33,12 +35,15 @@ final class EvictingBudget {
             return List.of();
         }
         totalUsage += newUsage - account.usage;
+        pinnedUsage += account.isPinned ? newUsage - account.usage : 0;
         account.usage = newUsage;
         if (newUsage == 0) {
             holders.remove(account);
             return List.of();
         }
-        holders.add(account);
+        if (!account.isPinned) {
+            holders.add(account);
+        }
         List<Account> evicted = new ArrayList<>();
         long excess = totalUsage - limit;
         for (Iterator<Account> candidates = holders.iterator(); excess > 0 && candidates.hasNext(); ) {
@@ -47,6 +52,9 @@ final class EvictingBudget {
                 evicted.add(candidate);
                 excess -= candidate.usage;
             }
+        }
+        if (excess > 0 && pinnedUsage > (account.isPinned ? newUsage : 0)) {
+            evicted.add(account);
         }
         evicted.forEach(Account::close);
         return evicted;
@@ -57,12 +65,13 @@ final class EvictingBudget {
         private final Runnable onEvicted;
         private volatile long usage;
         private boolean isClosed;
+        private boolean isPinned;
 
         private Account(Runnable onEvicted) {
             this.onEvicted = onEvicted;
         }
 
-        /** Evicts other accounts until the total is within the limit, or only this one is left. */
+        /** Evicts other accounts until the total is within the limit, or only this one is left. If pinned ones prevent that, it evicts this one. */
         void setUsage(long newUsage) {
             if (newUsage != usage) {
                 updateAccount(this, newUsage).forEach(evicted -> evicted.onEvicted.run());
@@ -77,6 +86,30 @@ final class EvictingBudget {
                         holders.add(this);
                     }
                 }
+            }
+        }
+
+        /** Returns false if the account is closed, or if less than an eighth of the limit would be left for unpinned ones. */
+        boolean tryPin() {
+            synchronized (EvictingBudget.this) {
+                if (isClosed || (usage > 0 && pinnedUsage > 0 && pinnedUsage + usage > limit - limit / 8)) {
+                    return false;
+                }
+                isPinned = true;
+                pinnedUsage += usage;
+                holders.remove(this);
+                return true;
+            }
+        }
+
+        /** Makes a pinned account the last to be evicted. */
+        void unpin() {
+            synchronized (EvictingBudget.this) {
+                if (isPinned && usage > 0) {
+                    pinnedUsage -= usage;
+                    holders.add(this);
+                }
+                isPinned = false;
             }
         }
 

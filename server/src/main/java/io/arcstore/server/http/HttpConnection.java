@@ -280,7 +280,20 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         request.appendBody(content.content());
         connectionAccount.recordProgress();
         if (content instanceof LastHttpContent) {
+            if (!current.endpoint().isPublic()) {
+                pinAccounts();
+            }
             sendReply(handleRequest(current));
+        }
+    }
+
+    /** An eviction while the handler runs would leave a write without a response. The timeout of its call bounds that time. */
+    private void pinAccounts() {
+        updateSocketBufferUsage();
+        if (!connectionAccount.tryPin() || !socketBufferAccount.tryPin()) {
+            throw new ArcstoreException(
+                    ErrorCode.OVERLOADED,
+                    "the requests in progress hold too many connections or bytes of request heads; retry later");
         }
     }
 
@@ -343,6 +356,8 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
                             }
                         })
                 : writeSmallResponse(response);
+        connectionAccount.unpin();
+        socketBufferAccount.unpin();
         transmission.addListener(write -> {
             unsentBytes = 0;
             updateSocketBufferUsage();

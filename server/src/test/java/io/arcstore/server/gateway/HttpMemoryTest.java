@@ -4,7 +4,6 @@ import static io.arcstore.server.gateway.GatewayFixture.formatHead;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.server.TestNode;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -84,7 +83,6 @@ class HttpMemoryTest {
     }
 
     @Test
-    @ExpectedFailure("the response to the write")
     void connectionWithAWriteInProgressIsNotEvicted() throws Exception {
         fixture = new GatewayFixture(Duration.ofMinutes(1), 1 << 20, 2);
         fixture.completion = new CompletableFuture<>();
@@ -98,6 +96,29 @@ class HttpMemoryTest {
         assertThat(new String(writer.getInputStream().readAllBytes(), UTF_8))
                 .as("the response to the write")
                 .startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void writeWhoseHeadExceedsTheBudgetOfActiveRequestsIsRefused() throws Exception {
+        fixture = new GatewayFixture(Duration.ofMinutes(1), 165_000);
+        fixture.completion = new CompletableFuture<>();
+        String request =
+                formatHead("PUT " + PATH, "Content-Length: 1", "Connection: close", "Cookie: " + "a".repeat(9000))
+                        + "1";
+        List<Socket> writers = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            writers.add(openSocket(request));
+        }
+        TestNode.waitUntil(() -> fixture.calls.size() == writers.size());
+
+        assertThat(fixture.exchangeText(request)).startsWith("HTTP/1.1 429");
+        fixture.completion.complete(null);
+
+        assertThat(fixture.calls).hasSameSizeAs(writers);
+        for (Socket writer : writers) {
+            assertThat(writer.getInputStream()).asString(UTF_8).startsWith("HTTP/1.1 200");
+        }
+        assertThat(fixture.exchangeText(request)).startsWith("HTTP/1.1 200");
     }
 
     @Test
