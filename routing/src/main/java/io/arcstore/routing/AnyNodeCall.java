@@ -4,7 +4,9 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ abstract class AnyNodeCall extends Call {
     private final String subject;
     private final List<Peer> peers;
     private final Consumer<ArcstoreException> onFailure;
+    private final Set<Peer> refusingPeers = new HashSet<>();
     private int nextIndex;
     private boolean hasAskedAllPeers;
     private @Nullable ArcstoreException tokenRefusal;
@@ -44,9 +47,13 @@ abstract class AnyNodeCall extends Call {
     /** Handles a response that is not a refusal. It either finishes the call or calls {@link #skipPeer}. */
     abstract void onResult(Peer peer, Response response);
 
-    /** Returns whether one refusal of the token ends the call, so that a lagging node cannot overrule a revocation. */
+    /** Returns whether the refusals of the token so far end the call. One may come from another cluster, or from a node that a rotation skipped. */
     boolean isTokenRefusalFinal() {
-        return true;
+        return false;
+    }
+
+    final int countRefusingPeers() {
+        return refusingPeers.size();
     }
 
     @Override
@@ -78,10 +85,12 @@ abstract class AnyNodeCall extends Call {
             return;
         }
         String problem = attempt.peer + ": " + errorResponse.message();
-        if (tokenRefusal == null
-                && (errorResponse.code() == ErrorCode.UNAUTHENTICATED || errorResponse.code() == ErrorCode.FORBIDDEN)) {
-            tokenRefusal = new ArcstoreException(errorResponse.code(), problem);
-            tokenRefusalNanos = nowNanos;
+        if (errorResponse.code() == ErrorCode.UNAUTHENTICATED || errorResponse.code() == ErrorCode.FORBIDDEN) {
+            refusingPeers.add(attempt.peer);
+            if (tokenRefusal == null) {
+                tokenRefusal = new ArcstoreException(errorResponse.code(), problem);
+                tokenRefusalNanos = nowNanos;
+            }
         }
         skipPeer(problem);
     }

@@ -14,6 +14,7 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.SignedHistory;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -61,6 +62,7 @@ final class ClusterMonitor {
         dispatcher.start(new TopologyCall(dispatcher, table, this, peers, timeoutNanos, topology -> {}, failure -> {}));
     }
 
+    /** After a refusal, most of the answers decide: one node may have missed a rotation, or a revocation. */
     void resolveToken(
             CredentialRequest.ResolveToken request,
             long timeoutNanos,
@@ -68,6 +70,13 @@ final class ClusterMonitor {
             Consumer<ArcstoreException> onFailure) {
         dispatcher.start(
                 new AnyNodeCall(dispatcher, "the permissions of the token", orderPeers(true), timeoutNanos, onFailure) {
+                    private final Set<Peer> acceptingPeers = new HashSet<>();
+
+                    @Override
+                    boolean isTokenRefusalFinal() {
+                        return countRefusingPeers() > acceptingPeers.size() + 1;
+                    }
+
                     @Override
                     Request createRequest() {
                         return request;
@@ -76,8 +85,13 @@ final class ClusterMonitor {
                     @Override
                     void onResult(Peer peer, Response response) {
                         if (response instanceof CredentialResponse.Permissions permissions) {
-                            dispatcher.finish(this);
-                            onSuccess.accept(permissions.token());
+                            acceptingPeers.add(peer);
+                            if (acceptingPeers.size() > countRefusingPeers()) {
+                                dispatcher.finish(this);
+                                onSuccess.accept(permissions.token());
+                            } else {
+                                skipPeer(peer + " accepts the token");
+                            }
                         }
                     }
                 });

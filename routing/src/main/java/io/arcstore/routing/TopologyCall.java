@@ -39,12 +39,6 @@ final class TopologyCall extends AnyNodeCall {
         return table.createTopologyRequest();
     }
 
-    /** The refusal may come from a seed of another cluster, or from a node that a rotation skipped. */
-    @Override
-    boolean isTokenRefusalFinal() {
-        return false;
-    }
-
     @Override
     void onResult(Peer peer, Response response) {
         if (!(response instanceof Response.TopologyResult result)) {

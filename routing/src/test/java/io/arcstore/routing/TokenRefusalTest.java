@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -50,17 +49,29 @@ class TokenRefusalTest {
     }
 
     @Test
-    @ExpectedFailure("skipped by the rotation")
     void refusalByOneNodeFailsNoResolutionOfTheRootToken() {
+        assertThat(resolveToken(false, true, true).getResult()).isEqualTo(AccessToken.ROOT);
+    }
+
+    @Test
+    void oneLaggingNodeDoesNotOverruleARevocation() {
+        assertThat(resolveToken(false, true, false).getErrorCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+        assertThat(resolveToken(false, false).getErrorCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
+    /** {@code acceptances} has the answers of the nodes, in the order in which they are asked. */
+    private RouterFixture.Completion<AccessToken> resolveToken(boolean... acceptances) {
         var resolution = new RouterFixture.Completion<AccessToken>();
         fixture.router.resolveToken(
                 "root-token", 0, RouterFixture.TIMEOUT_NANOS, resolution.results()::add, resolution.failures()::add);
-        fixture.sendResponse(
-                fixture.sent.remove(), Response.ErrorResponse.of(ErrorCode.UNAUTHENTICATED, "skipped by the rotation"));
-        while (!fixture.sent.isEmpty()) {
-            fixture.sendResponse(fixture.sent.remove(), new CredentialResponse.Permissions(AccessToken.ROOT));
+        for (boolean isAccepted : acceptances) {
+            fixture.sendResponse(
+                    fixture.sent.remove(),
+                    isAccepted
+                            ? new CredentialResponse.Permissions(AccessToken.ROOT)
+                            : Response.ErrorResponse.of(ErrorCode.UNAUTHENTICATED, ""));
         }
-        assertThat(resolution.getResult()).isEqualTo(AccessToken.ROOT);
+        return resolution;
     }
 
     private void answerRequests(List<String> refusingNodes) {
