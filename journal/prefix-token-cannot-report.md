@@ -1,11 +1,13 @@
-# Open: a client with a limited token keeps using snapshots of all machines
+# A client with a limited token kept using snapshots of all machines
 
 **Found by** an independent tester.
 
 **Symptom.** All machines resumed snapshots that included `/dev/shm`. A gateway with a prefix token, which had seen a later epoch, returned a deleted document for all 40 s watched.
 
-**Cause.** `ClientAuthorizer` takes a `ReportHistory` only from a cluster-wide `write` token, even if a node has signed it.
+**Cause.** `ClientAuthorizer` took a `ReportHistory` only from a cluster-wide `write` token, even if a node had signed it.
 
-**Not fixed.** Accepting signed reports from every token lets the weakest token stop nodes. Whether it could obtain such a signature, for example from a fork, has not been analyzed.
+**Fix.** Every token that may read may pass on a signed history. The first fix had refused that, because the weakest token could then stop nodes. But a signature proves that a node
+of this cluster was on that history, so the report does only what a meeting of the two nodes would do. The history of a fork does not supersede the valid one, and none from before a
+`cluster recover` supersedes its result, so a replayed signature has no effect either.
 
-**Test.** `HistoryReportTest.signedHistoryIsAcceptedFromATokenWithPrefixes` is an expected failure.
+**Test.** `HistoryReportTest.signedHistoryIsAcceptedFromATokenWithPrefixes`.

@@ -8,5 +8,6 @@ locks of its hash. The cost is one hash for each scan or operation of a token wi
 
 Test: `LeaksIT.prefixAboveTheRootDoesNotPermitItsSegmentsUnderTheHashOfAnotherRoot`.
 
-XXH3 is not cryptographic, so a holder who constructs an own root with the same hash still sees that activity. Answering its probes without regard to the root would end
-that, but would cost every such token a second round trip on any arc that is being written.
+XXH3 is not cryptographic, so a holder who constructed an own root with the same hash still saw that activity. The probes of a token with a prefix above the root are therefore
+answered with the last index of the arc, whatever the root. That costs such a token a second round trip if its read overlaps any write to the arc. Waiting for a lock remains a
+side channel, like every latency. Test: `LeaksIT.probeWithAPrefixAboveTheRootDoesNotDependOnTheHash`.

@@ -4,15 +4,21 @@ import static io.arcstore.server.TestNode.TIMEOUT;
 import static io.arcstore.server.TestNode.TOKEN;
 import static io.arcstore.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.AccessToken;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ClusterState;
+import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.History;
 import io.arcstore.model.Member;
 import io.arcstore.model.Role;
 import io.arcstore.model.TokenText;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
@@ -32,7 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a client with the write role can report about the history of the cluster. */
+/** What a client without the admin role can report about the history of the cluster. */
 @Timeout(value = 120, unit = TimeUnit.SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HistoryReportTest {
     private String clusterId;
@@ -96,7 +102,6 @@ class HistoryReportTest {
     }
 
     @Test
-    @ExpectedFailure("FORBIDDEN")
     void signedHistoryIsAcceptedFromATokenWithPrefixes() {
         ArcstoreClient reporter = nodes.connectClient(members, createToken("b", Coordinate.parse("users/1")));
         SignedHistory signed = new ClientAuthorizer(
@@ -105,6 +110,35 @@ class HistoryReportTest {
         Request report = new Request.ReportHistory(clusterId, signed.history(), signed.signature());
 
         assertThat(reporter.callNode("n1", report, TIMEOUT)).isInstanceOf(Response.Done.class);
+        Request altered = new Request.ReportHistory(clusterId, new History(1000, List.of()), signed.signature());
+        assertThat(reporter.callNode("n1", altered, TIMEOUT)).hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+    }
+
+    /** The honest report of a client of release 0.3.0 has the same bytes. */
+    @Test
+    @ExpectedFailure("Expecting code to raise a throwable")
+    void inventedEpochIsRefusedBeforeTheFinalization() {
+        String token = createToken("b");
+        Topology current = nodes.getNode(members.getFirst()).getClient().fetchTopology();
+        ClusterState cluster = new ClusterState(
+                current.getEpoch(),
+                current.getSettings(),
+                members,
+                List.of(),
+                List.of(),
+                false,
+                current.getCluster().tokens(),
+                new ClusterVersion(5, 5),
+                List.of(),
+                List.of());
+        Topology topology = Topology.create(
+                new TopologyDelta(clusterId, 0, current.getEpoch(), cluster, List.copyOf(current.getPlacements())));
+        ClientAuthorizer authorizer =
+                new ClientAuthorizer(token, new NodeCredentials(List.of(TOKEN), null), () -> topology);
+
+        assertThatExceptionOfType(ArcstoreException.class)
+                .isThrownBy(() ->
+                        authorizer.checkRequest(new Request.ReportHistory(clusterId, new History(1000, List.of()))));
     }
 
     private String createToken(String hexDigit, Coordinate... prefixes) {

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -135,6 +136,27 @@ class LeaksIT {
                 assertThat(client.callNode("n1", request, TIMEOUT))
                         .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
             }
+        }
+    }
+
+    /** Its holder can construct a root with any hash. */
+    @Test
+    void probeWithAPrefixAboveTheRootDoesNotDependOnTheHash() throws IOException {
+        Position written = encodePath("users/written");
+        long arcId = root.fetchTopology()
+                .getArcIndex()
+                .findOverlapping(Scan.ofDocument(written).interval())
+                .getFirst()
+                .id();
+        try (ArcstoreClient client = connect(createToken("--prefix=users"))) {
+            ToLongFunction<Position> getRequiredIndex =
+                    position -> client.callNode("n1", new Request.Probe(arcId, position), TIMEOUT)
+                            .requireType(Response.ProbeResult.class)
+                            .requiredIndex();
+            client.put("users/written", new byte[] {'1'});
+
+            assertThat(getRequiredIndex.applyAsLong(written))
+                    .isLessThanOrEqualTo(getRequiredIndex.applyAsLong(encodePath("users/unwritten")));
         }
     }
 

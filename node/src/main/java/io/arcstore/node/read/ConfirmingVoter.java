@@ -1,6 +1,7 @@
 package io.arcstore.node.read;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
@@ -20,6 +21,9 @@ import java.util.List;
 
 /** Answers read probes from memory. */
 public final class ConfirmingVoter {
+    /** The position of a client's probe for which every entry counts as affecting. */
+    public static final Position ANY_ROOT = Position.MAX;
+
     /** How far back a log is searched for entries that affect a read. */
     static final int MAX_SCANNED_ENTRIES = 2048;
 
@@ -52,9 +56,7 @@ public final class ConfirmingVoter {
             return new Response.ProbeResult(Voter.DEMOTED, 0, 0, isNodeSlow);
         }
         RaftNode raft = replica.getRaft();
-        long requiredIndex = probe.position() == null
-                ? 0
-                : findRequiredIndex(raft.getLog(), probe.position().getRootHash());
+        long requiredIndex = probe.position() == null ? 0 : findRequiredIndex(raft.getLog(), probe.position());
         String leaderHint =
                 probe.isLeaderQuery() ? new ErrorResponses(context, replicas).findLiveLeader(replica) : null;
         return new Response.ProbeResult(
@@ -62,11 +64,14 @@ public final class ConfirmingVoter {
     }
 
     /** The client does not know the reader's applied index yet, so all entries below the searched ones count as affecting. */
-    private static long findRequiredIndex(RaftLog log, long rootHash) {
+    private static long findRequiredIndex(RaftLog log, Position position) {
+        if (position.equals(ANY_ROOT)) {
+            return log.getLastIndex();
+        }
         long lastUnsearchedIndex = Math.max(1, log.getCommitIndex() - MAX_READER_LAG_ENTRIES);
         return Math.max(
                 lastUnsearchedIndex,
-                log.findLastAffectingWithCompacted(rootHash, lastUnsearchedIndex, MAX_SCANNED_ENTRIES));
+                log.findLastAffectingWithCompacted(position.getRootHash(), lastUnsearchedIndex, MAX_SCANNED_ENTRIES));
     }
 
     private static ProbeAnswer answerQuery(RaftNode raft, ProbeQuery query) {

@@ -141,7 +141,7 @@ final class ClientSession implements Session, ReplyChannel {
         if (call.isReadOrWrite()) {
             queue.submitRequest(call);
         } else {
-            shared.requestHandler().handleRequest(request, this, call);
+            shared.requestHandler().handleRequest(authorizer.filterRequest(request), this, call);
         }
     }
 

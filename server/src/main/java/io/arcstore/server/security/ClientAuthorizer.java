@@ -7,6 +7,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Role;
 import io.arcstore.model.Topology;
+import io.arcstore.node.read.ConfirmingVoter;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.Mutation;
@@ -80,9 +81,10 @@ public final class ClientAuthorizer {
             case Request.GetTopology _, CredentialRequest.ResolveToken _ -> {}
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
+            case Request.ReportHistory report when credentials.isSignedReport(report) -> {}
             case Request.ReportHistory report -> {
                 current.requireClusterWide(Role.WRITE);
-                if (current.role() != Role.ADMIN && !credentials.isSignedReport(report) && !needsNoSignature(report)) {
+                if (current.role() != Role.ADMIN && !needsNoSignature(report)) {
                     throw new ArcstoreException(
                             ErrorCode.INVALID_REQUEST,
                             "no node of this cluster has signed the reported history of epoch "
@@ -99,6 +101,16 @@ public final class ClientAuthorizer {
                         "only a node may send " + request.getClass().getSimpleName());
             default -> current.requireClusterWide(Role.ADMIN);
         }
+    }
+
+    /** Returns a form of the permitted {@code request} whose answer tells nothing of one foreign root. */
+    public Request filterRequest(Request request) {
+        return request instanceof Request.Probe probe
+                        && probe.position() != null
+                        && scope != null
+                        && scope.permitsAnyHash()
+                ? new Request.Probe(probe.arcId(), ConfirmingVoter.ANY_ROOT, probe.isLeaderQuery())
+                : request;
     }
 
     /** Returns {@code response} without what the token may not learn. */

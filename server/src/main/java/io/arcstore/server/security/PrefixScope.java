@@ -65,6 +65,11 @@ final class PrefixScope {
         return rootDepths;
     }
 
+    /** Returns whether the client can name roots of its own, and so construct one with the hash of a foreign root. */
+    boolean permitsAnyHash() {
+        return !prefixesAboveRoot.isEmpty();
+    }
+
     /** Nodes track writes and locks by root hash, so permitted segments under another hash would reveal those of another root. */
     boolean permitsAccess(Interval interval) {
         Position start = interval.start();
