@@ -14,7 +14,8 @@ and sends plain snapshots to a node that names no dictionaries, so a rollback an
 
 **Cost.** Every 18 to 24 hours a node trains, rewrites its documents at 16 MiB/s and compacts all tables. That compaction also counts as the one for the deadline. If the sample has not changed, the
 dictionary is the same and nothing is rewritten. Snapshots carry plain JSON as in 0.2.0, about three times the bytes, so a move takes that much longer at the same migration rate.
-Every node trains during a load, not only the first. None of this was measured under load.
+Every node trains during a load, not only the first. One erasure on an idle node with 262 MB of JSON in 42 MiB of files took under 10 s and 7 s of CPU, and wrote 204 MiB. Moves and load were not measured.
+With a deadline of 4 s, its export was complete after four kills.
 
 **A regression.** An independent tester showed that a node with 110 large roots got no replacement, because the holdout took all of them. It stored everything plain, and filled its disk.
 A replacement now trains on the holdout too. A node that is left with fewer than five roots still has no dictionary.
