@@ -21,6 +21,8 @@ During an override, the topology decides which arcs exist and who votes in them.
 - If no surviving owner has a state of an arc, the one with the newest retained range creates it again (`ArcRecreator`), after the others have saved theirs.
   Without any range, that needs `--accept-log-loss`, and the arc starts empty. The controller is created from the topology. The new state has term 0, so every real replica outranks it.
 
+`status` at first showed only a `recovering` node, and the command did not name the arcs that it created again. Both now report the arcs of which no owner has a replica.
+
 We rejected letting the parent create the children as a split does. A child that lives on elsewhere would then lose its elections to the stale copy.
 
 ## Tests
@@ -29,4 +31,4 @@ We rejected letting the parent create the children as a split does. A child that
 
 ## Cost
 
-It needs format version 6. Before a finalization, start the lost nodes empty, finalize, and repeat the command. An arc that is created again has no recorded results of writes.
+It needs [format version 6](recover-before-finalization.md). An arc that is created again has no recorded results of writes.

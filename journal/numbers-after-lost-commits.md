@@ -31,7 +31,7 @@ a coordinator runs one at a time. It covers a rewound coordinator and a rewound 
 
 ## Twins
 
-- A controller that had lost entries used their epochs again, while arcs held fences and splits of them (seeds 433, 511, 1255 and 1301 with `--accept-loss`). It now skips a million.
+- A controller that had lost entries used their epochs again, while arcs held fences and splits of them (seeds 433, 511, 1255 and 1301 with `--accept-loss`). It now [skips them](lost-drain-leaves-fences.md).
 - A client kept the low watermark of the lost log, so a retry could miss the eviction of its result. Each successful write now sets it.
 
 ## Wrong guesses
@@ -49,9 +49,8 @@ Format version 6. A recovered partition serves its root only once the coordinato
 
 ## Open
 
-Earlier releases cannot apply the entry. Before the finalization of an upgrade, the leader only logs the `AdvanceVersion` of a restore, which a drain or an unapplied split refuses.
-`--accept-log-loss` therefore asks for the finalization whenever that is possible. With a lost node or without a controller it is not, and batches and seals are unprotected as before:
-`partitionsAcceptBatchesOfACoordinatorThatWasRewoundBeforeTheFinalization`.
+Earlier releases cannot apply the entry, so an override [needs the finalization](recover-before-finalization.md). Two emptied disks beside a lagging owner need no override.
+Before a finalization, that election only logs the `AdvanceVersion` of a restore, and batches and seals are unprotected until `cluster recover`.
 
 A batch that other partitions had already applied stays applied there. Only its part in the rewound arc is lost, and saved if that arc's log has it.
 The applied entries of the coordinator arc can hold a copy too, which is not saved: an intact node cannot know that it is needed before its next checkpoint deletes it

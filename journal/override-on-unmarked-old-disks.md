@@ -9,20 +9,19 @@ An election logged the [`RecoverArc`](numbers-after-lost-commits.md) only if its
 
 ## Fix
 
-An election that needs the votes of all owners also logs it in two more cases.
+An election that needs the votes of all owners also logs it if the candidate's node holds an override. This covers the twin, `--lost` with two old disks, whose election does not wait for the controller.
 
-- The candidate's node holds an override. This covers the twin, `--lost` with two old disks, whose election does not wait for the controller.
-- The controller has recorded an override since the replica was opened or last had a leader. The override can reach the controller first, and it expires on a node while an arc waits for an owner.
+The state of each arc stores the id of the last override. A leader whose topology records another one logs the entry before any further command (`RecoveryCommands`).
+The command returns only once every reachable node has that record. A superseded node serves again at the override, so its leaders also log the entry at once.
 
-Tests: `LostCommitsTest.versionIsNotUsedAgainAfterAnOverrideOnUnmarkedOldDisks` and `versionIsNotUsedAgainOnUnmarkedOldDisksWithALostOwner`.
+Tests: `RolledBackDisksTest.overrideRaisesTheVersionsOfAnArcThatHasALeader`, and the three tests of unmarked old disks in `LostCommitsTest`.
+
+## Failed attempts
+
+- The first fix kept the last known override in the memory of the election. It missed an arc that already had a leader, and a winner that restarted before its election.
+- The entry of a running leader first ended the open transaction, as that of an election does. In seed 44 a batch that had begun after the recovery then failed for its whole timeout. That entry now keeps the transaction.
 
 ## Cost
 
-No format changes. After an override, the versions of a waiting arc jump even if it has lost nothing, and its undecided batch ends with `OUTCOME_UNKNOWN`.
-
-## Open
-
-A full fix stores the epoch of the last override in the state of each arc, which is a new format. Without it, versions do not jump in these cases:
-
-- The old disks have elected a leader before any evidence arrived: `RolledBackDisksTest.overrideRaisesTheVersionsOfAnArcThatHasALeader`.
-- The winner restarts between the override and the election: `LostCommitsTest.overrideOnUnmarkedOldDisksSurvivesARestartBeforeTheElection`.
+Format version 6. After an override, the versions of every arc jump, even if it has lost nothing, and each partition of a split root is locked for one empty transaction.
+A cluster that an earlier release has recovered does the same once, at its finalization.

@@ -1,11 +1,15 @@
-# A moved child blocks the recovery of its parent (open)
+# A moved child blocked the recovery of its parent
 
-An independent tester found it on real processes. An owner misses a split, a child moves, and the two other owners of the parent lose their disks. If the one that
-starts empty owns the moved child, `cluster recover --lost` fails and the parent stays unavailable, although the survivor has its documents.
+**Found by** an independent tester, on real processes. An owner missed a split, a child moved, and the two other owners of the parent lost their disks. If the one that
+started empty owned the moved child, `cluster recover --lost` failed and the parent stayed unavailable, although the survivor had its documents.
 
-The cause, from reading the code: the emptied node rebuilds the child first. It then refuses the snapshot of the unsplit parent, which overlaps that child
-(`SnapshotInstaller.canInstall`). The survivor needs it to commit the `RecoverArc` that narrows the parent.
+**Cause.** The emptied node rebuilt the child first. It then refused the snapshot of the unsplit parent, which overlaps that child. The survivor needed it to commit the `RecoverArc` that narrows the parent.
 
-No fix has been tried. The recovery works if the node that starts empty owns no moved child.
+**Fix.** The node installs only the parent's extent in the topology, as a frozen replica (`SnapshotInstaller.narrowToPlacement`). That stores the log, so the entry commits, and the ordinary repair then replaces it.
+It must not apply entries, because those before the `RecoverArc` would have other effects on the narrower extent.
 
-Expected failure: `LostCommitsTest.survivorThatHasMissedASplitRecoversIfTheEmptiedNodeOwnsTheMovedChild`.
+We rejected deleting the child to make room, since that copy can be the last one.
+
+**Test.** `LostCommitsTest.survivorThatHasMissedASplitRecoversIfTheEmptiedNodeOwnsTheMovedChild`.
+
+**Cost.** A second snapshot, during which `status` shows the node as `damaged`.
