@@ -36,7 +36,7 @@ public sealed interface Request
      * One linearizable snapshot of several scans; any voting owner answers with a {@link Response.ReadResult}.
      *
      * <p>With a {@code root}, all scans lie in its subtree. The request goes to the arc that encloses all scans or, if
-     * none does, to the arc that contains {@code root}, which coordinates the partitions.
+     * none does, to the arc that contains {@code root}, which coordinates the partitions. From format version 6 any partition does.
      *
      * <p>Without a root, the scans are clipped to the arc, and are refused unless {@code arcEpoch} is exactly its epoch.
      *
