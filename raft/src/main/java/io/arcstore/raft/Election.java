@@ -243,9 +243,7 @@ final class Election {
         if (outcome == Outcome.INSUFFICIENT) {
             return;
         }
-        isBlockedByLogLoss = outcome == Outcome.ALL_NODES
-                && counted.voteTracker.mayHaveLostCommit(membership)
-                && (!host.isLogLossAccepted() || counted.voteTracker.isLossRefused());
+        isBlockedByLogLoss = outcome == Outcome.ALL_NODES && needsAcceptedLoss(counted.voteTracker, membership);
         isBlockedByOldCopies = outcome == Outcome.ALL_NODES
                 && counted.voteTracker.hasOnlyOldCopies(membership)
                 && !host.isRollbackAccepted();
@@ -283,6 +281,11 @@ final class Election {
                 }
             });
         }
+    }
+
+    private boolean needsAcceptedLoss(VoteTracker votes, Membership electorate) {
+        return (votes.mayHaveLostCommit(electorate) && (!host.isLogLossAccepted() || votes.isLossRefused()))
+                || (!host.canRecoverLostCommits() && !votes.coversEveryCommit(electorate));
     }
 
     /** After a reboot an old disk votes as a whole log, so any override counts. */

@@ -63,6 +63,9 @@ public interface RaftHost {
     @Nullable
     Membership findPlacedMembership();
 
+    /** Returns false while some replica may be unable to apply the result of {@link #createRecoveryCommand}. */
+    boolean canRecoverLostCommits();
+
     /** Returns the command that must precede all others in a term whose leader may lack committed entries, or null. */
     byte @Nullable [] createRecoveryCommand();
 

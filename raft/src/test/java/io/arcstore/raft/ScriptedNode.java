@@ -121,6 +121,11 @@ final class ScriptedNode implements RaftHost {
     }
 
     @Override
+    public boolean canRecoverLostCommits() {
+        return true;
+    }
+
+    @Override
     public boolean isRollbackAccepted() {
         return false;
     }

@@ -134,6 +134,11 @@ final class ArcRaftHost implements RaftHost {
     }
 
     @Override
+    public boolean canRecoverLostCommits() {
+        return replica.getArcId() == Arc.CONTROLLER_ID || RecoveryCommands.isEnabled(context);
+    }
+
+    @Override
     public byte @Nullable [] createRecoveryCommand() {
         // The version of the controller is the epoch, and ControllerStore records its recoveries.
         return replica.getArcId() == Arc.CONTROLLER_ID

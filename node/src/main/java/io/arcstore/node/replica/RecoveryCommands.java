@@ -64,13 +64,10 @@ public final class RecoveryCommands {
         }
     }
 
-    /** Returns a {@link Command.RecoverArc} or, before the finalization of an upgrade, only its jump of the versions. */
+    /** The caller appends the result to the log, and {@link #isEnabled} must hold. */
     Command createSupported(boolean keepsTransaction) {
         ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
         long versionGap = context.random().nextLong(MIN_VERSION_GAP, MAX_VERSION_GAP);
-        if (!isEnabled(context)) {
-            return new Command.AdvanceVersion(machine.getArc().extent(), machine.getLastVersion() + versionGap);
-        }
         proposedTerm = replica.getRaft().getTerm();
         proposedOverrideId = getOverrideId();
         Placement placement = replica.findPlacement();

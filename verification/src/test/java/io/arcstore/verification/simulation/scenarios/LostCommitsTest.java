@@ -133,6 +133,26 @@ class LostCommitsTest extends OutcomeScenario {
     }
 
     @Test
+    void arcWithTwoEmptiedOwnersWaitsForAnOverrideBeforeTheFinalization() {
+        moveArc(splitBefore(PROFILE), OTHER_NODES);
+        checker.awaitIdle();
+        restartOwnersBeforeFinalization();
+        cluster.getNode("n3").kill();
+        IntStream.range(0, 9).forEach(number -> writeBatch(number).awaitValue());
+        checker.allowLostCommits();
+        List.of("n1", "n2").forEach(this::eraseDisk);
+        OWNERS.forEach(nodeId -> cluster.getNode(nodeId).start());
+        cluster.runFor(10 * SECOND);
+        assertThat(inspector.findLeader(ARC_ID))
+                .as("the leader before the override")
+                .isNull();
+
+        acceptLogLoss();
+
+        writeBatch(10).awaitValue();
+    }
+
+    @Test
     void partitionAbortsAndSavesABatchThatItsCoordinatorHasLost() {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
