@@ -77,7 +77,13 @@ class ProcessCrashTest {
         private WriterProcess() {}
 
         public static void main(String[] arguments) throws Exception {
-            DataDirectory.Stores stores = openStores(DataDirectory.open(Path.of(arguments[0]), "n1"));
+            // The garbage collector would release the lock of an unreachable directory.
+            try (DataDirectory directory = DataDirectory.open(Path.of(arguments[0]), "n1")) {
+                writeRecords(openStores(directory));
+            }
+        }
+
+        private static void writeRecords(DataDirectory.Stores stores) throws InterruptedException {
             Semaphore window = new Semaphore(4);
             for (long count = recoverCount(stores) + 1; !System.out.checkError(); count++) {
                 window.acquire();
