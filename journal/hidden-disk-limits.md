@@ -11,7 +11,7 @@ An independent tester **found** the first case, and a review reported the others
 
 **Tests.** `FullDiskIT.growthIsRefusedAndDeletesAndRestartsWorkWithoutAFreeInode`, `DataDiskTest.diskIsFullWhileAQuotaRefusesAllocations`, `RocksErrorsTest` and `FullOwnersTest`.
 
-**Not a bug.** One full owner refuses every put of its arc, also a shrinking one. Each put takes space in the log and in a new table until a compaction, and each owner must store it.
+**Not a bug.** One full owner refuses every put of its arc, also a shrinking one. Each put takes space in the log and in a new table until a compaction, and each owner must store it. An independent tester confirmed that.
 
 ## Deletes freed nothing under a quota
 
