@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the replicas of a node from the applied positions in its document store and the records of its log. It writes nothing.
@@ -78,7 +79,7 @@ final class Recovery implements SharedLog.ReplayListener {
             case HardStateChanged hardState -> getHistory(hardState.id()).replayHardState(hardState);
             case EntriesAppended(ReplicaId id, LogSlice slice) -> replayEntries(getHistory(id), slice, address);
             case SnapshotInstalled(ReplicaId id, LogPosition(long term, long index)) ->
-                getHistory(id).replaySlice(new LogSlice(index, term, List.of(), index, term));
+                replaySlice(getHistory(id), new LogSlice(index, term, List.of(), index, term));
             case ReplicaDestroyed(ReplicaId id) -> histories.remove(id.arcId());
             case ReplicasListed listed -> replayListing(listed.replicas());
             case AppendEnded _ -> {}
@@ -109,7 +110,7 @@ final class Recovery implements SharedLog.ReplayListener {
         if (history.storedPosition == null) {
             history.unstoredSliceEnds.put(address, slice.getEnd());
         }
-        if (!history.replaySlice(slice)) {
+        if (!replaySlice(history, slice)) {
             history.disconnectedAddresses.add(address);
             return;
         }
@@ -121,6 +122,22 @@ final class Recovery implements SharedLog.ReplayListener {
                 history.log.unloadCommands(slice, address, sliceReader);
             }
         }
+    }
+
+    private boolean replaySlice(ReplicaHistory history, LogSlice slice) {
+        return history.replaySlice(slice, mayAwaitSplit(history));
+    }
+
+    /** Returns whether the nearest ancestor with a stored state machine has yet to apply the split that leads to {@code history}. */
+    private boolean mayAwaitSplit(@Nullable ReplicaHistory history) {
+        SplitOrigin origin = history == null ? null : history.descriptor.origin();
+        if (origin == null) {
+            return false;
+        }
+        LogPosition parentPosition = storedPositions.get(origin.parentArcId());
+        return parentPosition == null
+                ? mayAwaitSplit(histories.get(origin.parentArcId()))
+                : parentPosition.index() < origin.position().index();
     }
 
     private ReplicaHistory startHistory(ReplicaDescriptor descriptor) {

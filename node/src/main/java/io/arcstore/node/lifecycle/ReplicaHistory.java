@@ -63,15 +63,20 @@ final class ReplicaHistory {
         return start == null ? 0 : start.index();
     }
 
-    /** Returns false if {@code slice} follows a gap, so that its entries cannot be used. */
-    boolean replaySlice(LogSlice slice) {
+    /**
+     * Returns false if {@code slice} follows a gap, so that its entries cannot be used.
+     *
+     * @param mayAwaitSplit whether a parent may still create the state machine that applies the entries before a gap
+     */
+    boolean replaySlice(LogSlice slice, boolean mayAwaitSplit) {
         if (storedPosition == null && slice.previousIndex() < log.getBaseIndex()) {
             // The replay began among the records that a checkpoint was deleting, and this is that checkpoint.
             expectedEnd = LogPosition.max(expectedEnd, log.getEnd());
             log.reset(slice.previousIndex(), slice.previousTerm());
         }
         // In an intact log, only a checkpoint or a snapshot leaves a gap. A deleted state machine has covered it.
-        boolean allowsGap = storedPosition == null && (!hasMissedRecords || log.getLastIndex() == 0);
+        // A replica that needs a snapshot keeps its last entries after any gap, since it has acknowledged them.
+        boolean allowsGap = storedPosition == null && (!mayAwaitSplit || !hasMissedRecords || log.getLastIndex() == 0);
         boolean isConnected = log.replay(slice, allowsGap ? Long.MAX_VALUE : getStartIndex());
         if (!isConnected) {
             expectedEnd = LogPosition.max(expectedEnd, slice.getEnd());
