@@ -49,8 +49,7 @@ Format version 6. A recovered partition serves its root only once the coordinato
 
 ## Open
 
-Earlier releases cannot apply the entry, so an override [needs the finalization](recover-before-finalization.md). Two emptied disks beside a lagging owner need no override.
-Before a finalization, that election only logs the `AdvanceVersion` of a restore, and batches and seals are unprotected until `cluster recover`.
+Earlier releases cannot apply the entry, so an override [needs the finalization](recover-before-finalization.md).
 
 A batch that other partitions had already applied stays applied there. Only its part in the rewound arc is lost, and saved if that arc's log has it.
 The applied entries of the coordinator arc can hold a copy too, which is not saved: an intact node cannot know that it is needed before its next checkpoint deletes it

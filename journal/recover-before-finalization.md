@@ -8,6 +8,8 @@ creating it again needs format version 6, which only the controller could enable
 **Fix.** The command and each node refuse an override before the finalization. With `--finalize-upgrade`, the command checks the release of every reachable node. Each node then enables
 version 6 in its own topology (`OverrideHandler`), and the controller records it with the override. A node of an interrupted finalization needs no such consent, since it can no longer be rolled back.
 
+**Twin.** Two emptied owners beside a lagging one rewound their arc without any override. Before the finalization, an election that may lack commits now waits (`LostCommitsTest.arcWithTwoEmptiedOwnersWaitsForAnOverrideBeforeTheFinalization`).
+
 We rejected refusing only the batches of split roots until a later finalization. A leader on an earlier release would ignore that, and lost splits and controllers would still have no recovery.
 
 **Tests.** `LostCommitsTest.partitionsAcceptBatchesOfACoordinatorThatWasRewoundBeforeTheFinalization`, `ReleasedDataIT.recoveryFinalizesTheUpgradeOnlyOnRequest`.
