@@ -20,10 +20,7 @@ Every data arc needs the controller to confirm a recovery of all its owners. So 
 | The Raft term that committed each epoch | A fork that commits no epoch looks like a node that is merely behind, and then deletes its writes. Not built. |
 | **One record per recovery, in an epoch of its own** | About 40 bytes per power cut. Frames carry the id of the last one. |
 
-The history that recovered first loses, since the other had passed that point. Both may have recovered from the same epoch, as when disks are copied during a full stop; the wall clock then picks the later one, which decides
-only whose data is set aside. A `cluster recover` overrules both, or a lost machine that returned after months would replace the cluster.
-
-A loser gives up its data only after the winner's controller has confirmed a quorum. Otherwise one old node with one more epoch would empty every other node.
+The first order of two histories was a guess, by epoch and wall clock. It [lost data and was replaced](guessed-order-of-histories.md).
 
 ## Wrong guesses
 

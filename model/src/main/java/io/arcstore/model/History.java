@@ -1,6 +1,5 @@
 package io.arcstore.model;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,7 +16,7 @@ public record History(long epoch, List<Recovery> recoveries) {
      *
      * @param id random
      * @param term the Raft term of the controller
-     * @param timeMillis only breaks ties between forks
+     * @param timeMillis the wall clock of the controller, which orders no histories
      * @param isForced whether an operator has declared this history the valid one
      */
     public record Recovery(long epoch, long id, long term, long timeMillis, boolean isForced) {
@@ -32,11 +31,6 @@ public record History(long epoch, List<Recovery> recoveries) {
             return Math.max(epoch + MIN_NUMBER_GAP, timeMillis);
         }
     }
-
-    private static final Recovery NEVER = new Recovery(Long.MAX_VALUE, NO_RECOVERY, 0, 0, false);
-    private static final Comparator<Recovery> FIRST_RECOVERY_ORDER = Comparator.comparingLong(Recovery::epoch)
-            .thenComparing(Recovery::timeMillis, Comparator.reverseOrder())
-            .thenComparingLong(Recovery::id);
 
     public long getRecoveryId() {
         return getRecoveryIdAt(epoch);
@@ -53,18 +47,18 @@ public record History(long epoch, List<Recovery> recoveries) {
         return getRecoveryIdAt(commonEpoch) != other.getRecoveryIdAt(commonEpoch);
     }
 
-    /**
-     * Returns whether this history diverges from {@code other} and is the valid one. The latest decision of an operator wins.
-     * Without one, the history that recovered first loses, because the other had already passed the state that it recovered.
-     */
-    public boolean supersedes(History other) {
-        if (!divergesFrom(other)) {
-            return false;
-        }
-        List<Recovery> own = listRecoveriesOutside(other);
-        List<Recovery> others = other.listRecoveriesOutside(this);
-        int order = Long.compare(getLastForcedMillis(own), getLastForcedMillis(others));
-        return order == 0 ? FIRST_RECOVERY_ORDER.compare(own.get(0), others.get(0)) > 0 : order > 0;
+    /** Returns whether this history diverges from {@code other}, and an operator has declared only this one valid. */
+    public boolean overrides(History other) {
+        return divergesFrom(other) && hasOverrideOutside(other) && !other.hasOverrideOutside(this);
+    }
+
+    boolean hasOverrideOutside(History other) {
+        return streamRecoveriesOutside(other).anyMatch(Recovery::isForced);
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if {@code other} has every recovery of this history. */
+    long getFirstRecoveryEpochOutside(History other) {
+        return streamRecoveriesOutside(other).mapToLong(Recovery::epoch).min().orElse(Long.MAX_VALUE);
     }
 
     private long getRecoveryIdAt(long atEpoch) {
@@ -76,15 +70,7 @@ public record History(long epoch, List<Recovery> recoveries) {
         return NO_RECOVERY;
     }
 
-    private List<Recovery> listRecoveriesOutside(History other) {
-        return Stream.concat(recoveries.stream().filter(own -> !other.recoveries.contains(own)), Stream.of(NEVER))
-                .toList();
-    }
-
-    private static long getLastForcedMillis(List<Recovery> recoveries) {
-        return recoveries.stream()
-                .filter(Recovery::isForced)
-                .mapToLong(Recovery::timeMillis)
-                .reduce(Long.MIN_VALUE, Math::max);
+    private Stream<Recovery> streamRecoveriesOutside(History other) {
+        return recoveries.stream().filter(own -> !other.recoveries.contains(own));
     }
 }

@@ -66,12 +66,12 @@ public final class Topology {
                         .divergesFrom(new History(delta.epoch(), delta.cluster().recoveries()));
     }
 
-    /** Returns whether this topology continues or supersedes {@code other}. The epochs of divergent histories cannot be compared. */
+    /** Returns whether this topology continues or overrides {@code other}. The epochs of divergent histories cannot be compared. */
     public boolean isNewerThan(Topology other) {
         History history = getHistory();
         return clusterId.equals(other.clusterId)
                 && (history.divergesFrom(other.getHistory())
-                        ? history.supersedes(other.getHistory())
+                        ? history.overrides(other.getHistory())
                         : epoch > other.epoch);
     }
 

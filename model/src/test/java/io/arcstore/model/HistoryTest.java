@@ -15,34 +15,31 @@ class HistoryTest {
         History fork = new History(9, List.of(SHARED, FORK));
 
         assertThat(List.of(new History(2, List.of()), new History(5, List.of(SHARED))))
-                .noneMatch(prefix -> prefix.divergesFrom(fork) || fork.divergesFrom(prefix) || fork.supersedes(prefix));
+                .noneMatch(prefix -> prefix.divergesFrom(fork) || fork.divergesFrom(prefix) || fork.overrides(prefix));
     }
 
     @Test
-    void recoveryLosesToTheHistoryThatHadPassedItsEpoch() {
+    void recoveriesWithoutAnOperatorOrderNoHistories() {
         History fork = new History(90, List.of(SHARED, FORK));
 
-        assertSupersedes(new History(6, List.of(SHARED)), fork);
-        assertSupersedes(new History(8, List.of(SHARED, new Recovery(8, 1, 2, 9000, false))), fork);
+        assertUnordered(new History(6, List.of(SHARED)), fork);
+        assertUnordered(new History(8, List.of(SHARED, new Recovery(8, 1, 2, 9000, false))), fork);
+        assertUnordered(new History(6, List.of(SHARED, new Recovery(6, 1, 2, 4000, false))), fork);
     }
 
     @Test
-    void laterOfTwoRecoveriesFromTheSameEpochLoses() {
-        assertSupersedes(
-                new History(6, List.of(SHARED, new Recovery(6, 1, 2, 4000, false))),
-                new History(7, List.of(SHARED, FORK)));
-    }
-
-    @Test
-    void latestDecisionOfAnOperatorWins() {
+    void onlyAnUnopposedDecisionOfAnOperatorWins() {
         History forced = new History(7, List.of(SHARED, FORK, new Recovery(7, 300, 2, 6000, true)));
+        History unforced = new History(50, List.of(SHARED));
 
-        assertSupersedes(forced, new History(50, List.of(SHARED)));
-        assertSupersedes(new History(51, List.of(SHARED, new Recovery(51, 1, 1, 7000, true))), forced);
+        assertThat(forced.overrides(unforced)).isTrue();
+        assertThat(unforced.overrides(forced)).isFalse();
+        assertUnordered(new History(51, List.of(SHARED, new Recovery(51, 1, 1, 7000, true))), forced);
     }
 
-    private static void assertSupersedes(History winner, History loser) {
-        assertThat(winner.supersedes(loser)).isTrue();
-        assertThat(loser.supersedes(winner)).isFalse();
+    private static void assertUnordered(History first, History second) {
+        assertThat(first.divergesFrom(second)).isTrue();
+        assertThat(first.overrides(second)).isFalse();
+        assertThat(second.overrides(first)).isFalse();
     }
 }

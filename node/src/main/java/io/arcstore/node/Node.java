@@ -226,7 +226,13 @@ public final class Node implements NodeEndpoint {
                 responder.accept(Response.ErrorResponse.of(
                         ErrorCode.UNAVAILABLE,
                         "node " + context.nodeId()
-                                + " holds a superseded history of the cluster; see 'arcstore status'"));
+                                + " may hold a superseded history of the cluster; see 'arcstore status'"));
+            // Nodes of releases 0.2.0 and 0.3.0 may take this history for the valid one, and give up their stores at a
+            // confirmation.
+            case ControllerRequest.ConfirmTopology _
+            when getHistoryGuard().isRivalAnswering() ->
+                responder.accept(Response.ErrorResponse.of(
+                        ErrorCode.NOT_OWNER, "node " + context.nodeId() + " has met another history of the cluster"));
             case Request.Read read -> onRead(read, null, channel, responder);
             case Request.TentativeRead tentative -> onRead(tentative.read(), tentative, channel, responder);
             case Request.Probe probe -> responder.accept(ConfirmingVoter.answerClientProbe(context, replicas, probe));
@@ -306,7 +312,7 @@ public final class Node implements NodeEndpoint {
     @Override
     public void adoptTopology(TopologyDelta delta) {
         if (getTopology() != null) {
-            topologyService.onUpdate(delta);
+            topologyService.onUpdate(delta, context.nodeId());
             return;
         }
         if (bootstrap.createPreparedArcs(delta.clusterId())) {
@@ -400,7 +406,7 @@ public final class Node implements NodeEndpoint {
             case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
             case PeerMessage.DictionaryQuery _, PeerMessage.DictionaryUpdate _ -> {}
             case TopologyQuery query -> topologyService.onQuery(peerId, query);
-            case TopologyUpdate update -> topologyService.onUpdate(update.delta());
+            case TopologyUpdate update -> topologyService.onUpdate(update.delta(), peerId);
             case StatusQuery query -> controller.getStatusRelay().onQuery(peerId, query);
             case StatusBatch batch -> controller.getStatusRelay().onBatch(batch);
             case PeerMessage.RollbackDetected _ -> {} // It concerns an earlier process.

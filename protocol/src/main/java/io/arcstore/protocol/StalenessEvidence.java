@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param clientEpoch the highest epoch of this history that a client has reported, or 0
  * @param silentSeeds configured seeds that were never members, and have not answered
- * @param rivalEpoch 0, or the epoch of a history that supersedes that of the node, which then serves no document
+ * @param rivalEpoch 0, or the epoch of a history that may supersede that of the node, which then serves no document
  * @param watermarkEpoch 0, or an epoch that an earlier process of the node has seen and that its disk lacks
  * @param isRivalAnswering whether a node of the history of {@code rivalEpoch} is running and reachable
  */
@@ -23,7 +23,8 @@ public record StalenessEvidence(
     public List<String> describeAgainst(long storedEpoch) {
         List<String> reasons = new ArrayList<>();
         if (rivalEpoch > 0) {
-            reasons.add("another history of this cluster has reached epoch " + rivalEpoch + " and supersedes this one");
+            reasons.add(
+                    "another history of this cluster has reached epoch " + rivalEpoch + " and conflicts with this one");
         }
         if (clientEpoch > storedEpoch) {
             reasons.add("a client has seen epoch " + clientEpoch);

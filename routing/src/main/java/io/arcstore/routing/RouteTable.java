@@ -66,7 +66,7 @@ final class RouteTable {
                 getEpoch(), topology == null ? null : topology.getHistory().getRecoveryId());
     }
 
-    /** Applies {@code delta} if it continues the known history, or is the whole topology of one that supersedes it. */
+    /** Applies {@code delta} if it continues the known history, or is the whole topology of one that overrides it. */
     void applyDelta(TopologyDelta delta) {
         if (topology == null || (delta.baseEpoch() == 0 && topology.divergesFrom(delta))) {
             adoptTopology(Topology.create(delta));
@@ -84,7 +84,7 @@ final class RouteTable {
         }
         return history != null && history.divergesFrom(known.getHistory())
                 ? peer + " is on a history of the cluster that lacks epoch " + known.getEpoch()
-                        + " as this client has seen it"
+                        + " as this client has seen it; restart the client if that history is the valid one"
                 : null;
     }
 

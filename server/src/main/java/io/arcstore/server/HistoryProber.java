@@ -112,7 +112,10 @@ final class HistoryProber implements AutoCloseable {
         }
     }
 
-    /** A history without a live controller may be that of a single old node, and must not replace the data of a cluster. */
+    /**
+     * A history without a live controller may be that of a single old node, and must not replace the data of a cluster. A majority
+     * of the controller's owners also suffices, because after a power cut they may wait for the vote of this node.
+     */
     private void confirmRival(Node node, Topology rival) {
         List<String> addresses = rival.getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes().stream()
                 .map(nodeId -> rival.getMember(nodeId).address())
@@ -126,14 +129,29 @@ final class HistoryProber implements AutoCloseable {
                 addresses,
                 new ControllerRequest.ConfirmTopology(0),
                 response -> continuesHistory(response, rival),
-                (address, _) -> {
-                    if (rival.getHistory()
-                            .supersedes(
-                                    Objects.requireNonNull(node.getTopology()).getHistory())) {
-                        loop.reportFailure(new SupersededHistoryException(
-                                address, "confirms another history of this cluster, at epoch " + rival.getEpoch()));
-                    }
-                });
+                (address, _) -> yieldToRival(node, rival, address));
+        List<String> ownerIds = rival.getPlacement(Arc.CONTROLLER_ID).arc().owners();
+        Set<String> confirmedAddresses = new HashSet<>();
+        for (String ownerId : ownerIds) {
+            callUntil(
+                    List.of(rival.getMember(ownerId).address()),
+                    new Request.GetTopology(0),
+                    response -> continuesHistory(response, rival),
+                    (address, _) -> {
+                        confirmedAddresses.add(address);
+                        if (2 * confirmedAddresses.size() > ownerIds.size()) {
+                            yieldToRival(node, rival, address);
+                        }
+                    });
+        }
+    }
+
+    private void yieldToRival(Node node, Topology rival, String address) {
+        if (!isClosed && node.getHistoryGuard().isRivalProven()) {
+            close();
+            loop.reportFailure(new SupersededHistoryException(
+                    address, "confirms another history of this cluster, at epoch " + rival.getEpoch()));
+        }
     }
 
     /** A node of another cluster says nothing about the later history that its address may have had. */

@@ -7,6 +7,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.History;
+import io.arcstore.model.HistoryConflicts;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
@@ -128,7 +129,7 @@ public final class RecoverCommand extends AdminCommand {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,
                     "a node with a later history of this cluster answers, and an override would discard its data."
-                            + " Start the other nodes of that history, and these nodes yield to it");
+                            + " Start the other nodes of that history. To discard it instead, stop its nodes, wait 25 s and repeat the command");
         }
     }
 
@@ -138,8 +139,7 @@ public final class RecoverCommand extends AdminCommand {
             return false;
         }
         return own.canApply(whole)
-                || (own.divergesFrom(whole)
-                        && Topology.create(whole).getHistory().supersedes(own.getHistory()));
+                || (own.divergesFrom(whole) && HistoryConflicts.isDisputed(own, Topology.create(whole)));
     }
 
     /** Earlier releases cannot apply the entry that voids a lost history. */

@@ -61,8 +61,8 @@ public final class StatusCommand extends ClientCommand {
             lines.add("Unavailable: " + summary.arcsAwaitingController().size()
                     + " arcs wait for the controller, which has no leader, to confirm their restarted owners");
         }
-        String remedy = summary.isSuperseded()
-                ? "These nodes yield to that history once its controller answers. Start its nodes; see 'Old copies of disks' in the manual."
+        String remedy = summary.isRivalAnswering()
+                ? "Start all nodes of both histories. If this message remains, choose one as in 'Old copies of disks' in the manual."
                 : "Start the nodes with the later data. Only if those are gone for good, run 'arcstore cluster recover'.";
         summary.stalenessEvidence()
                 .forEach(evidence ->

@@ -63,7 +63,9 @@ final class ReloadingClient implements AutoCloseable {
                 Gateway.openClient(known == null ? options : addMembersToSeeds(options, known), eventLoops);
         try {
             Topology fetched = next.fetchTopology();
-            if (known != null && known.isNewerThan(fetched)) {
+            if (known != null
+                    && (known.isNewerThan(fetched)
+                            || (known.divergesFrom(fetched.getDeltaSince(0)) && !fetched.isNewerThan(known)))) {
                 throw new ArcstoreException(
                         ErrorCode.UNAVAILABLE,
                         "a node has answered with epoch " + fetched.getEpoch() + ", which lacks the known epoch "

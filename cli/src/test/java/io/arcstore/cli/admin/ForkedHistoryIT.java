@@ -1,6 +1,5 @@
 package io.arcstore.cli.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Starts n1 to n3 on old disks, after the cluster has moved to n4 to n6 and those have been paused (P8). */
+/** Starts the first owners of the controller on old disks, after it has moved to other nodes (P8). */
 class ForkedHistoryIT {
     private static final String TOKEN = "forked-history-test-token";
     private static final String PROFILE = "users/1/profile";
@@ -39,29 +38,8 @@ class ForkedHistoryIT {
     Path directory;
 
     @BeforeEach
-    void moveClusterAwayFromCopiedDisks() throws IOException {
+    void reservePorts() throws IOException {
         ports = PortRange.reserve();
-        startNodes(OLD_NODES, "current", OLD_NODES);
-        run(OLD_NODES, "cluster", "init").requireSuccess();
-        run(OLD_NODES, "put", PROFILE, "\"old\"").requireSuccess();
-        try (ArcstoreClient client = connect(OLD_NODES)) {
-            clusterId = client.getStatus().topology().getClusterId();
-        }
-        killNodes();
-        runTool(
-                "cp",
-                "-a",
-                directory.resolve("current").toString(),
-                directory.resolve("copy").toString());
-
-        startNodes(List.of(1, 2, 3, 4, 5, 6), "current", OLD_NODES);
-        TestCluster.waitUntil("the new nodes have joined", () -> {
-            String status = run(OLD_NODES, "status").output();
-            return NEW_NODES.stream().allMatch(number -> status.contains(ports.getAddress(number)));
-        });
-        run(NEW_NODES, "node", "remove", "n1", "n2", "n3").requireSuccess();
-        awaitExitOfOldNodes();
-        run(NEW_NODES, "put", PROFILE, "\"new\"").requireSuccess();
     }
 
     @AfterEach
@@ -72,6 +50,7 @@ class ForkedHistoryIT {
 
     @Test
     void silentSeedKeepsOldDisksFromServingUntilAnOperatorOverridesIt() throws IOException {
+        moveClusterAwayFromCopiedDisks();
         signalNodes(NEW_NODES, "STOP");
         deleteWatermarks();
         startNodes(OLD_NODES, "copy", List.of(1, 2, 3, 4));
@@ -87,6 +66,7 @@ class ForkedHistoryIT {
 
     @Test
     void undetectedForkStopsServingAtAClientsReportAndKeepsItsDataWhenTheHistoriesMeet() throws IOException {
+        moveClusterAwayFromCopiedDisks();
         try (ArcstoreClient informed = connect(List.of(1, 4))) {
             signalNodes(NEW_NODES, "STOP");
             deleteWatermarks();
@@ -98,7 +78,7 @@ class ForkedHistoryIT {
             awaitStatus(List.of(7), ports.getAddress(7));
 
             assertUnavailable(informed);
-            awaitStatus(OLD_NODES, "supersedes this one");
+            awaitStatus(OLD_NODES, "conflicts with this one");
         }
         try (ArcstoreClient forked = connect(List.of(1, 7))) {
             assertUnavailable(forked);
@@ -108,15 +88,15 @@ class ForkedHistoryIT {
             awaitExitOfOldNodes();
             awaitStatus(NEW_NODES, "Node n7 keeps data in a quarantine directory");
             run(NEW_NODES, "cluster", "wait").requireSuccess();
-            assertThat(forked.get(PROFILE).orElseThrow().getJson())
-                    .asString(UTF_8)
-                    .isEqualTo("\"new\"");
+            assertUnavailable(forked);
+            assertThat(run(NEW_NODES, "get", PROFILE).requireSuccess()).contains("new");
         }
         assertThat(directory.resolve("copy/n1")).isDirectoryContaining("glob:**/quarantine-*");
     }
 
     @Test
     void watermarksKeepOldDisksFromServingUntilTheLaterHistoryReturnsWithOtherSeeds() throws IOException {
+        moveClusterAwayFromCopiedDisks();
         stopNewNodes();
         for (int start = 0; start < 2; start++) {
             killNodes();
@@ -135,6 +115,7 @@ class ForkedHistoryIT {
 
     @Test
     void laterHistoryWithOtherSeedsWinsAndCannotBeOverriddenWhileANodeOfItAnswers() throws IOException {
+        moveClusterAwayFromCopiedDisks();
         stopNewNodes();
         deleteWatermarks();
         startNodes(OLD_NODES, "copy", OLD_NODES);
@@ -143,7 +124,7 @@ class ForkedHistoryIT {
                 () -> run(OLD_NODES, "put", PROFILE, "\"forked\"").exitCode() == 0);
 
         startNodes(List.of(4), "current", NEW_NODES);
-        awaitStatus(OLD_NODES, "supersedes this one");
+        awaitStatus(OLD_NODES, "conflicts with this one");
         assertThat(run(OLD_NODES, "status").output()).doesNotContain("cluster recover");
         run(OLD_NODES, "cluster", "recover").requireFailure(1, "a node with a later history of this cluster answers");
         startNodes(List.of(5, 6), "current", NEW_NODES);
@@ -152,6 +133,59 @@ class ForkedHistoryIT {
         assertThat(run(NEW_NODES, "get", PROFILE).requireSuccess()).contains("new");
         assertThat(directory.resolve("copy/n1")).isDirectoryContaining("glob:**/quarantine-*");
         assertThat(directory.resolve("current/n4")).isDirectoryNotContaining("glob:**/quarantine-*");
+    }
+
+    @Test
+    void restoredFirstDiskYieldsToOwnersThatWaitForItsVote() throws IOException {
+        List<Integer> firstNode = List.of(1);
+        startNodes(firstNode, "current", firstNode);
+        run(firstNode, "cluster", "init").requireSuccess();
+        run(firstNode, "put", PROFILE, "\"old\"").requireSuccess();
+        killNodesAndCopyDisks();
+        startNodes(OLD_NODES, "current", firstNode);
+        OLD_NODES.forEach(number -> awaitStatus(firstNode, ports.getAddress(number)));
+        run(OLD_NODES, "cluster", "wait").requireSuccess();
+        run(OLD_NODES, "put", PROFILE, "\"new\"").requireSuccess();
+        killNodes();
+        deleteWatermarks();
+
+        startNodes(firstNode, "copy", firstNode);
+        TestCluster.waitUntil(
+                "the fork serves", () -> run(firstNode, "get", PROFILE).exitCode() == 0);
+        startNodes(List.of(2, 3), "current", OLD_NODES);
+
+        TestCluster.waitUntil(
+                "the valid history serves",
+                () -> run(List.of(2, 3), "get", PROFILE).output().contains("\"new\""));
+        assertThat(directory.resolve("copy/n1")).isDirectoryContaining("glob:**/quarantine-*");
+    }
+
+    private void moveClusterAwayFromCopiedDisks() throws IOException {
+        startNodes(OLD_NODES, "current", OLD_NODES);
+        run(OLD_NODES, "cluster", "init").requireSuccess();
+        run(OLD_NODES, "put", PROFILE, "\"old\"").requireSuccess();
+        killNodesAndCopyDisks();
+
+        startNodes(List.of(1, 2, 3, 4, 5, 6), "current", OLD_NODES);
+        TestCluster.waitUntil("the new nodes have joined", () -> {
+            String status = run(OLD_NODES, "status").output();
+            return NEW_NODES.stream().allMatch(number -> status.contains(ports.getAddress(number)));
+        });
+        run(NEW_NODES, "node", "remove", "n1", "n2", "n3").requireSuccess();
+        awaitExitOfOldNodes();
+        run(NEW_NODES, "put", PROFILE, "\"new\"").requireSuccess();
+    }
+
+    private void killNodesAndCopyDisks() throws IOException {
+        try (ArcstoreClient client = connect(OLD_NODES)) {
+            clusterId = client.getStatus().topology().getClusterId();
+        }
+        killNodes();
+        runTool(
+                "cp",
+                "-a",
+                directory.resolve("current").toString(),
+                directory.resolve("copy").toString());
     }
 
     /** A clean stop stores the topology, so that the next start has no reason to contact the removed nodes. */

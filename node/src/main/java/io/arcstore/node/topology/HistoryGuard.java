@@ -3,6 +3,7 @@ package io.arcstore.node.topology;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterState;
 import io.arcstore.model.History;
+import io.arcstore.model.HistoryConflicts;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
@@ -20,11 +21,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the evidence from outside the disks that they are old copies. Such evidence keeps the controller from recovering
- * after a restart of all its owners. Proof that another history supersedes this one also stops the node from serving.
+ * after a restart of all its owners. A rival history also stops the node from serving; see {@link HistoryConflicts}.
  */
 public final class HistoryGuard {
     private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -49,11 +51,18 @@ public final class HistoryGuard {
     /** The longest continuation of this history that a client has reported. */
     private History reportedHistory = new History(0, List.of());
 
-    /** A history that supersedes the one of this node. */
+    /** A history that may be the valid one instead of that of this node. */
     private @Nullable History rivalHistory;
 
+    /** Null if only a client has reported {@link #rivalHistory}. */
+    private @Nullable Topology rivalTopology;
+
+    /** The owners of the controller that run on this history and have met a rival. */
+    private final Set<String> witnessIds = new HashSet<>();
+
+    private History.@Nullable Recovery overrideBeforeRival;
+
     private Request.@Nullable ReportHistory signedReport;
-    private boolean hasRivalTopology;
     private long lastRivalAnswerNanos;
     private boolean isPolling;
     private Runnable onCleared = () -> {};
@@ -70,7 +79,7 @@ public final class HistoryGuard {
         context.topology().addListener(this::onTopologyChanged);
     }
 
-    /** {@code listener} gets the topology of each superseding history that this node learns of. */
+    /** {@code listener} gets the topology of each history that is proven to supersede that of this node. */
     public void setRivalListener(Consumer<Topology> listener) {
         rivalListener = listener;
     }
@@ -80,13 +89,19 @@ public final class HistoryGuard {
         silentSeeds = addresses;
     }
 
-    /** Returns whether a node with a superseding history has recently sent its topology. No override is accepted then. */
+    /** Returns whether a node with a rival history has recently sent its topology. No override is accepted then. */
     public boolean isRivalAnswering() {
-        return hasRivalTopology && context.getNanos() - lastRivalAnswerNanos < RIVAL_SILENCE_NANOS;
+        return rivalTopology != null && context.getNanos() - lastRivalAnswerNanos < RIVAL_SILENCE_NANOS;
     }
 
     public boolean isSuperseded() {
         return rivalHistory != null;
+    }
+
+    /** Returns whether this node may give up its stores. */
+    public boolean isRivalProven() {
+        return rivalTopology != null
+                && HistoryConflicts.isSuperseded(context.topology().get(), rivalTopology, witnessIds);
     }
 
     /** Returns whether an operator has just declared the history of this node the valid one. */
@@ -96,7 +111,7 @@ public final class HistoryGuard {
 
     /** A client can report any history, so its report ends here even if a forced recovery would not supersede it. */
     public void overrideEvidence() {
-        if (!hasRivalTopology) {
+        if (rivalTopology == null) {
             rivalHistory = null;
         }
         context.log().forgetLaterEpoch();
@@ -113,7 +128,7 @@ public final class HistoryGuard {
         if (!report.clusterId().equals(own.getClusterId())) {
             return;
         }
-        if (rivalHistory == null && history.supersedes(own.getHistory())) {
+        if (rivalHistory == null && HistoryConflicts.isDisputedByReport(own, history)) {
             yieldToReport(report);
         } else if (history.epoch() > reportedHistory.epoch() && !history.divergesFrom(own.getHistory())) {
             reportedHistory = history;
@@ -143,22 +158,44 @@ public final class HistoryGuard {
     }
 
     private void yieldToReport(Request.ReportHistory report) {
-        rivalHistory = report.history();
+        setRivalHistory(report.history());
         listOtherMemberIds().forEach(nodeId -> context.calls().call(nodeId, report, POLL_TIMEOUT_NANOS, _ -> {}));
     }
 
-    /** Takes the topology of a history that diverges from the one of this node. */
-    void onDivergentTopology(Topology other) {
-        if (!other.getHistory().supersedes(context.topology().get().getHistory())) {
+    private void setRivalHistory(History history) {
+        rivalHistory = history;
+        overrideBeforeRival = context.topology().get().getCluster().findLastOverride();
+    }
+
+    /**
+     * Takes the topology of a history that diverges from the one of this node.
+     *
+     * @param witnessId this node, or the node of its history that has forwarded {@code other}
+     */
+    void onDivergentTopology(Topology other, String witnessId) {
+        Topology own = context.topology().get();
+        if (!HistoryConflicts.isDisputed(own, other)) {
             return;
         }
         lastRivalAnswerNanos = context.getNanos();
         endOverride();
-        if (!hasRivalTopology) {
-            rivalHistory = other.getHistory();
-            hasRivalTopology = true;
+        boolean wasProven = isRivalProven();
+        List<String> ownerIds = own.getPlacement(Arc.CONTROLLER_ID).arc().owners();
+        boolean hasNewWitness = witnessIds.addAll(Stream.of(context.nodeId(), witnessId)
+                .filter(ownerIds::contains)
+                .toList());
+        boolean isNewlyProven = !wasProven && HistoryConflicts.isSuperseded(own, other, witnessIds);
+        boolean isNewRival = rivalTopology == null || isNewlyProven;
+        if (isNewRival) {
+            setRivalHistory(other.getHistory());
+            rivalTopology = other;
+        }
+        // A new witness may have started after this owner forwarded the topology.
+        if (isNewRival || (hasNewWitness && ownerIds.contains(context.nodeId()))) {
             PeerMessage update = new PeerMessage.TopologyUpdate(other.getDeltaSince(0));
             listOtherMemberIds().forEach(nodeId -> context.outbox().sendLarge(nodeId, update));
+        }
+        if (isNewlyProven) {
             rivalListener.accept(other);
         }
     }
@@ -249,10 +286,13 @@ public final class HistoryGuard {
             endOverride();
             context.log().forgetLaterEpoch();
         }
+        Topology topology = context.topology().get();
         if (rivalHistory != null
-                && (rivalHistory.divergesFrom(own) ? !rivalHistory.supersedes(own) : isForcedRecovery)) {
+                && (!Objects.equals(overrideBeforeRival, topology.getCluster().findLastOverride())
+                        || (rivalTopology != null && !HistoryConflicts.isDisputed(topology, rivalTopology)))) {
             rivalHistory = null;
-            hasRivalTopology = false;
+            rivalTopology = null;
+            witnessIds.clear();
         }
     }
 

@@ -89,7 +89,7 @@ public final class TopologyService {
             if (message instanceof TopologyQuery) {
                 onQuery(peerId, new TopologyQuery(0));
             } else if (message instanceof TopologyUpdate(TopologyDelta delta) && delta.cluster() != null) {
-                onUpdate(delta);
+                onUpdate(delta, context.nodeId());
             }
         }
         boolean isAdmitted = context.topology().get().getHistory().isConsistentWith(frame.epoch(), frame.recoveryId());
@@ -122,9 +122,10 @@ public final class TopologyService {
         sendUpdate(getTree().listLeaderChildren(context.nodeId()), delta);
     }
 
-    public void onUpdate(TopologyDelta delta) {
+    /** {@code witnessId} is the sender of {@code delta} if that is on the history of this node, and otherwise this node. */
+    public void onUpdate(TopologyDelta delta, String witnessId) {
         if (delta.baseEpoch() == 0 && context.topology().get().divergesFrom(delta)) {
-            historyGuard.onDivergentTopology(Topology.create(delta));
+            historyGuard.onDivergentTopology(Topology.create(delta), witnessId);
         }
         boolean isNew = context.topology().get().canApply(delta);
         context.topology().adopt(delta);

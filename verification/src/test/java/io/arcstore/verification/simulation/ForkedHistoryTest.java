@@ -7,7 +7,9 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.History;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
+import io.arcstore.routing.Router;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
@@ -102,6 +104,8 @@ class ForkedHistoryTest {
     void forkKeepsItsDocumentsAndStopsServingWhenItMeetsTheValidHistory() {
         moveArc(Arc.CONTROLLER_ID, NEW_NODES);
         long validEpoch = cluster.getTopology().getEpoch();
+        SimulatedClient informed = cluster.createClient();
+        informed.awaitJson(PROFILE);
         setNewNodesPaused(true);
         cutPowerOfOldNodes();
         restoreOldDisks();
@@ -125,7 +129,52 @@ class ForkedHistoryTest {
         cluster.runFor(30 * SECOND);
         assertThat(rivalsByNodeId).as("the override is refused").containsOnlyKeys(OLD_NODES);
         assertThat(OLD_NODES).allMatch(nodeId -> cluster.getInspector().findReplica(nodeId, 1) != null);
+        assertThat(forked.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(informed.awaitJson(PROFILE)).isEqualTo("\"new\"");
+
+        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).kill());
+        callEveryNode(informed, new Request.DeclareNodesLost(List.of()));
         assertThat(forked.awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    @Test
+    void clientThatHasSeenARecoveryStopsAForkOfSnapshotsUntilAnOperatorChoosesIt() {
+        List<Runnable> restorations = cluster.getNodes().stream()
+                .map(SimulatedNode::killAndSnapshotMachine)
+                .toList();
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.awaitHealthy();
+        SimulatedClient informed = cluster.createClient();
+        informed.put(PROFILE, "\"newest\"").awaitValue();
+        History validHistory = cluster.getTopology().getHistory();
+        informed.getProcess().getLoop().setPaused(true);
+        cluster.getNodes().forEach(SimulatedNode::kill);
+        restorations.forEach(Runnable::run);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.runFor(10 * SECOND);
+        SimulatedClient forked = cluster.createClient();
+        forked.awaitJson(PROFILE);
+        Router router = forked.getProcess().getRouter();
+        router.callController(
+                new ControllerRequest.ChangeMembers(new ControllerRequest.SetWeight("n6", 2), false),
+                5 * SECOND,
+                _ -> {});
+        router.callController(
+                new ControllerRequest.SplitRoot("sellers/1", new ControllerRequest.Stripes(2)), 5 * SECOND, _ -> {});
+        cluster.runFor(10 * SECOND);
+        assertThat(cluster.getInspector().findTopology("n1"))
+                .matches(fork -> fork.getHistory().divergesFrom(validHistory));
+
+        informed.getProcess().getLoop().setPaused(false);
+        informed.get(PROFILE).awaitCompletion();
+        cluster.runFor(30 * SECOND);
+
+        for (SimulatedClient client : List.of(informed, forked)) {
+            assertThat(client.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+        callEveryNode(forked, new Request.DeclareNodesLost(List.of()));
+        assertThat(informed.awaitJson(PROFILE)).isEqualTo("\"new\"");
     }
 
     @Test

@@ -31,8 +31,7 @@ import java.util.stream.Stream;
  * @param arcsWithLogLoss the arcs that have no leader because a majority of their owners has lost log entries, or all their replicas
  * @param resumeBlockers the nodes that would make a resume fail; empty unless the cluster is draining
  * @param stalenessEvidence why the nodes distrust their disks; empty unless that keeps an arc or a node from serving
- * @param isSuperseded whether a node knows of a later history of the cluster
- * @param isRivalAnswering whether a node of that history answers, which rules out an override
+ * @param isRivalAnswering whether a node of another history of the cluster answers, which rules out an override
  */
 public record StatusSummary(
         Backlog backlog,
@@ -41,7 +40,6 @@ public record StatusSummary(
         List<Long> arcsWithLogLoss,
         List<ControllerResponse.Blocker> resumeBlockers,
         List<String> stalenessEvidence,
-        boolean isSuperseded,
         boolean isRivalAnswering) {
     public static StatusSummary compute(ClusterStatus status) {
         List<Response.NodeStatus> statuses = status.nodes().stream()
@@ -77,7 +75,6 @@ public record StatusSummary(
                         .toList(),
                 status.isDraining() ? ResumeBlockers.findNodeBlockers(status.topology(), statuses, backlog) : List.of(),
                 describeEvidence(statuses, !hasController && !isControllerAwaitingNodes),
-                streamEvidence(statuses).anyMatch(evidence -> evidence.rivalEpoch() > 0),
                 streamEvidence(statuses).anyMatch(StalenessEvidence::isRivalAnswering));
     }
 

@@ -1,0 +1,99 @@
+package io.arcstore.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.History.Recovery;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HistoryConflictsTest {
+    private static final List<String> OLD_NODES = List.of("n1", "n2", "n3");
+    private static final List<String> NEW_NODES = List.of("n4", "n5", "n6");
+    private static final Recovery RECOVERY = new Recovery(2, 100, 1, 5000, false);
+
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 9000})
+    void restoredFirstNodeYieldsToTheGrownClusterWhateverItsClock(long timeMillis) {
+        Topology valid = createTopology(OLD_NODES, 4, List.of(), RECOVERY);
+        Topology fork = createTopology(List.of("n1"), 1, List.of(), new Recovery(2, 200, 1, timeMillis, false));
+
+        assertThat(fork.isNewerThan(valid)).isFalse();
+        assertThat(HistoryConflicts.isDisputed(valid, fork)).isFalse();
+        assertThat(HistoryConflicts.isDisputedByReport(valid, fork.getHistory()))
+                .isFalse();
+        assertThat(HistoryConflicts.isDisputedByReport(fork, valid.getHistory()))
+                .isTrue();
+        assertThat(HistoryConflicts.isSuperseded(fork, valid, Set.of("n1"))).isTrue();
+    }
+
+    @Test
+    void bothSidesWaitIfOnlyARecoveryDistinguishesThem() {
+        assertBothWait(createTopology(OLD_NODES, 1, List.of(), RECOVERY), createTopology(OLD_NODES, 1, List.of()));
+    }
+
+    @Test
+    void bothSidesWaitIfEachHasAnOverride() {
+        assertBothWait(
+                createTopology(OLD_NODES, 1, List.of(), new Recovery(2, 100, 1, 5_000_000, true)),
+                createTopology(NEW_NODES, 4, OLD_NODES, new Recovery(6, 200, 1, 9_000_000, true)));
+    }
+
+    @Test
+    void bothSidesWaitIfEachHasRemovedTheControllerOfTheOther() {
+        assertBothWait(createTopology(OLD_NODES, 1, NEW_NODES, RECOVERY), createTopology(NEW_NODES, 4, OLD_NODES));
+    }
+
+    @Test
+    void handoverIsProofOnlyWithAMajorityOfTheFormerOwners() {
+        Topology own = createTopology(OLD_NODES, 1, List.of(), RECOVERY);
+        Topology rival = createTopology(NEW_NODES, 4, List.of());
+
+        assertThat(HistoryConflicts.isSuperseded(own, rival, Set.of("n3", "n7")))
+                .isFalse();
+        assertThat(HistoryConflicts.isSuperseded(own, rival, Set.of("n2", "n3")))
+                .isTrue();
+    }
+
+    @Test
+    void controllerOnRemovedNodesIsSupersededWithoutAWitness() {
+        Topology own = createTopology(OLD_NODES, 1, List.of(), RECOVERY);
+
+        assertThat(HistoryConflicts.isSuperseded(own, createTopology(NEW_NODES, 4, OLD_NODES), Set.of()))
+                .isTrue();
+    }
+
+    private static void assertBothWait(Topology first, Topology second) {
+        assertWaits(first, second);
+        assertWaits(second, first);
+    }
+
+    private static void assertWaits(Topology own, Topology rival) {
+        Set<String> ownerIds =
+                Set.copyOf(own.getPlacement(Arc.CONTROLLER_ID).arc().owners());
+        assertThat(rival.isNewerThan(own)).isFalse();
+        assertThat(HistoryConflicts.isDisputed(own, rival)).isTrue();
+        assertThat(HistoryConflicts.isSuperseded(own, rival, ownerIds)).isFalse();
+    }
+
+    private static Topology createTopology(
+            List<String> ownerIds, long moveEpoch, List<String> removedNodeIds, Recovery... recoveries) {
+        List<Member> members = ownerIds.stream()
+                .map(id -> new Member(id, id + ":7000", id, id, 1, false))
+                .toList();
+        ClusterState cluster = new ClusterState(1, ClusterSettings.DEFAULT, members, removedNodeIds, List.of());
+        for (Recovery recovery : recoveries) {
+            cluster = cluster.withRecovery(recovery);
+        }
+        List<Placement> placements = Stream.of(
+                        Arc.createInitial(Arc.CONTROLLER_ID, Arc.CONTROLLER_EXTENT, ownerIds)
+                                .withOwners(ownerIds, moveEpoch),
+                        Arc.createInitial(1, new Extent(new Interval(Position.MIN, Position.MAX), null), ownerIds))
+                .map(arc -> new Placement(moveEpoch, arc, ownerIds.get(0), Fence.NONE, null, null))
+                .toList();
+        return Topology.create(new TopologyDelta("cluster", 0, cluster.updatedEpoch() + 10, cluster, placements));
+    }
+}
