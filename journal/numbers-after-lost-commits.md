@@ -52,5 +52,4 @@ Format version 6. A recovered partition serves its root only once the coordinato
 Earlier releases cannot apply the entry, so an override [needs the finalization](recover-before-finalization.md).
 
 A batch that other partitions had already applied stays applied there. Only its part in the rewound arc is lost, and saved if that arc's log has it.
-The applied entries of the coordinator arc can hold a copy too, which is not saved: an intact node cannot know that it is needed before its next checkpoint deletes it
-(`partOfABatchThatOnlyTheLogOfItsCoordinatorHoldsIsSaved`, seed 651).
+The applied entries of the coordinator arc can hold a copy too, which [is saved as well](batch-parts-in-the-coordinator-log.md).

@@ -13,3 +13,13 @@ At first the copy started after the range was retained, so a rollback during the
 Until then 0.2.0 finds an ordinary lagging replica. Test: `RollbackCopyTest`. Cost: a node that cannot write the copy stays behind on those arcs until it can, or until the finalization.
 
 A range that 0.3.0 has retained is copied at the next start, as before. Nothing can precede its creation.
+
+## The copy filled the disk
+
+An independent tester restarted a node whose compressed documents were five times as large as JSON. The copy took all free space, so the cluster refused puts, and the partial file kept the snapshot from completing.
+
+A node now measures the copy first, writes one at a time and only into half of its spare space, and deletes it after a failure or once snapshots have replaced its range. A restart no longer copies a range of this release again.
+Tests: `copyWaitsForTwiceItsSizeOfSpareSpace`, `rangeIsCopiedOnce`. A crash during a copy leaves its file until the node has a state of all its arcs.
+
+The tester also suspected that a node which misses `cluster recover` lets the arc start empty, and then deletes its copy. It now keeps its pending files before it answers that it has no range
+(`nodeThatMissesTheOverrideKeepsItsCopyBeforeTheArcStartsEmpty`).

@@ -76,6 +76,11 @@ public final class SavedDirectory implements SavedFiles {
     }
 
     @Override
+    public synchronized void deletePendingFile(String name) throws IOException {
+        Files.deleteIfExists(pendingDirectory.resolve(name + SUFFIX));
+    }
+
+    @Override
     public synchronized List<SavedFile> listFiles() throws IOException {
         List<SavedFile> files = new ArrayList<>();
         for (Path file : listPaths(directory)) {

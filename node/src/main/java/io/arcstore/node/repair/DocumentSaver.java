@@ -18,15 +18,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Saves the documents and writes that a salvage is about to drop on this node. */
 final class DocumentSaver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DocumentSaver.class);
+    private static final long LINE_OVERHEAD_BYTES = 32;
     private static final int MAX_APPEND_BYTES = 1 << 20;
 
     private final BufferedStore store;
     private final SavedFiles files;
     private final RequestDeduplicator deduplicator;
+
+    private interface LineVisitor {
+        void visitLines(List<SavedFiles.Line> lines) throws IOException;
+    }
 
     interface FileTask {
         Response run() throws IOException;
@@ -40,15 +49,48 @@ final class DocumentSaver {
 
     /** Saves what the store holds: in a replica of any age, in a retained range, under a mark, or in a damaged table. */
     void saveIntervals(RepairRequest.SaveIntervals request, Consumer<Response> responder) {
-        saveIntervals(request, /* isPending= */ false, responder);
-    }
-
-    void saveIntervals(RepairRequest.SaveIntervals request, boolean isPending, Consumer<Response> responder) {
         deduplicator.runOnce(
                 request,
                 responder,
                 callback -> store.readSnapshot(
-                        view -> runFileTask(() -> appendDocuments(view, request, isPending)), callback));
+                        view -> runFileTask(() -> visitDocuments(
+                                view,
+                                request,
+                                lines -> files.appendLines(getFileName(request), /* isPending= */ false, lines))),
+                        callback));
+    }
+
+    /** Writes a pending file only if it fits in {@code maxBytes}, and deletes it after a failure. */
+    void savePendingCopy(RepairRequest.SaveIntervals request, long maxBytes, Consumer<Response> callback) {
+        store.readSnapshot(
+                view -> {
+                    AtomicLong byteCount = new AtomicLong();
+                    Response response = runFileTask(() -> {
+                        var _ = visitDocuments(view, request, lines -> {
+                            if (byteCount.addAndGet(estimateFileBytes(lines)) > maxBytes) {
+                                throw new IOException(
+                                        "the copy exceeds the " + maxBytes + " bytes that the disk can spare for it");
+                            }
+                        });
+                        return visitDocuments(
+                                view,
+                                request,
+                                lines -> files.appendLines(getFileName(request), /* isPending= */ true, lines));
+                    });
+                    if (response instanceof Response.ErrorResponse) {
+                        deletePendingCopy(request);
+                    }
+                    return response;
+                },
+                callback);
+    }
+
+    void deletePendingCopy(RepairRequest.SaveIntervals request) {
+        try {
+            files.deletePendingFile(getFileName(request));
+        } catch (IOException failure) {
+            LOGGER.warn("Cannot delete the pending saved file {}.", getFileName(request), failure);
+        }
     }
 
     /** Saves the affected mutations of {@code reader}, and then answers with its outcomes. */
@@ -65,13 +107,29 @@ final class DocumentSaver {
                         callback));
     }
 
+    Response keepPendingFiles() {
+        return runFileTask(() -> {
+            files.keepPendingFiles();
+            return new Response.Done();
+        });
+    }
+
     void listFiles(Consumer<Response> responder) {
         store.computeOffLoop(() -> runFileTask(() -> new RepairResponse.SavedFileList(files.listFiles())), responder);
     }
 
-    private Response appendDocuments(StoreView view, RepairRequest.SaveIntervals request, boolean isPending)
+    private static String getFileName(RepairRequest.SaveIntervals request) {
+        return "documents-arc" + request.arcId() + "-" + request.fileId();
+    }
+
+    private static long estimateFileBytes(List<SavedFiles.Line> lines) {
+        return lines.stream()
+                .mapToLong(line -> LINE_OVERHEAD_BYTES + line.position().bytes().length + line.json().length)
+                .sum();
+    }
+
+    private static Response visitDocuments(StoreView view, RepairRequest.SaveIntervals request, LineVisitor visitor)
             throws IOException {
-        String name = "documents-arc" + request.arcId() + "-" + request.fileId();
         List<SavedFiles.Line> lines = new ArrayList<>();
         long byteCount = 0;
         List<Interval> intervals = IntervalSet.copyOf(request.intervals()).toList();
@@ -93,14 +151,14 @@ final class DocumentSaver {
                     lines.add(new SavedFiles.Line(position, "document", document.json()));
                     byteCount += document.getByteCount();
                     if (byteCount >= MAX_APPEND_BYTES) {
-                        files.appendLines(name, isPending, lines);
+                        visitor.visitLines(lines);
                         lines.clear();
                         byteCount = 0;
                     }
                 }
             }
         }
-        files.appendLines(name, isPending, lines);
+        visitor.visitLines(lines);
         return new Response.Done();
     }
 

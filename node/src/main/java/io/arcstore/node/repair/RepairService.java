@@ -99,7 +99,11 @@ public final class RepairService {
         switch (request) {
             case RepairRequest.ReadIntervals read -> intervalSource.onRequest(read, responder);
             case RepairRequest.ComputeChecksum compute -> checksumSource.onRequest(compute, responder);
-            case RepairRequest.FindRetainedRange find -> responder.accept(recreator.answerRequest(find));
+            case RepairRequest.FindRetainedRange find -> {
+                Response answer = recreator.answerRequest(find);
+                // The arc may now start empty, even if this node has missed the override.
+                responder.accept(answer instanceof Response.Done ? saver.keepPendingFiles() : answer);
+            }
             case RepairRequest.ConfirmSplit _ -> responder.accept(new Response.Done());
             case RepairRequest.FreezeReplica freeze -> freezeReplica(freeze.arcId(), responder);
             case RepairRequest.CatchUpReplica catchUp ->

@@ -26,17 +26,17 @@ import org.slf4j.LoggerFactory;
  * at its start. An override keeps the files. Otherwise they go once the node has a state of each of its arcs.
  *
  * <p>Invariant: a replica becomes a retained range only after that copy is complete. Until then 0.2.0 opens it as a lagging replica.
- * A range of an earlier process is copied again, because release 0.3.0 makes no copy.
+ * Only a range that release 0.3.0 has retained is copied afterwards.
+ *
+ * <p>A copy takes at most half of the spare disk space, which leaves room for the snapshot that replaces it.
  */
 final class RollbackCopies {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackCopies.class);
     private static final int RETAINED_RANGES_FORMAT_VERSION = 5;
 
-    /** Each failed copy can leave a partial file. */
     private static final long RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-    /** A copy of {@code intervals} of the replica of {@code arcId}. */
-    private record Copy(long arcId, long appliedIndex, List<Interval> intervals) {}
+    private record Copy(RepairRequest.SaveIntervals request, Extent extent, long appliedIndex) {}
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
@@ -47,7 +47,7 @@ final class RollbackCopies {
     /** The arcs whose replica is being copied, or whose last copy has failed within {@link #RETRY_NANOS}. */
     private final Set<Long> busyArcIds = new HashSet<>();
 
-    private int activeCount;
+    private boolean isCopying;
 
     RollbackCopies(NodeContext context, ReplicaRegistry replicas, DocumentSaver saver) {
         this.context = context;
@@ -77,11 +77,12 @@ final class RollbackCopies {
                         context.topology().get())
                 .forEach(unsaved::remove);
         completedCopies.stream()
-                .filter(copy -> copy.arcId() == replica.getArcId() && isReplicaUnchanged(copy))
-                .forEach(copy -> copy.intervals().forEach(unsaved::remove));
-        if (!unsaved.isEmpty() && !context.log().getDiskSpace().isFull() && busyArcIds.add(replica.getArcId())) {
-            Copy copy = new Copy(replica.getArcId(), machine.getAppliedIndex(), unsaved.toList());
-            saveIntervals(copy.arcId(), extent, copy.intervals(), response -> onReplicaCopied(copy, response));
+                .filter(copy -> copy.request().arcId() == replica.getArcId() && isReplicaUnchanged(copy))
+                .forEach(copy -> copy.request().intervals().forEach(unsaved::remove));
+        if (!unsaved.isEmpty() && !isCopying && busyArcIds.add(replica.getArcId())) {
+            Copy copy = new Copy(
+                    createRequest(replica.getArcId(), extent, unsaved.toList()), extent, machine.getAppliedIndex());
+            saveCopy(copy.request(), response -> onReplicaCopied(copy, response));
         }
         return unsaved.isEmpty();
     }
@@ -93,8 +94,15 @@ final class RollbackCopies {
                 .toList();
         copiedArcIds.retainAll(
                 missing.stream().map(placement -> placement.arc().id()).toList());
-        boolean hasRanges = !replicas.getRetainedRanges().listExtents().isEmpty();
-        completedCopies.removeIf(copy -> !hasRanges && !isReplicaUnchanged(copy));
+        for (Copy copy : List.copyOf(completedCopies)) {
+            if (!isReplicaUnchanged(copy)
+                    && !replicas.getRetainedRanges().overlaps(copy.extent())
+                    && missing.stream()
+                            .noneMatch(placement -> placement.arc().extent().overlaps(copy.extent()))) {
+                completedCopies.remove(copy);
+                saver.deletePendingCopy(copy.request());
+            }
+        }
         if (isRollbackPossible()) {
             missing.forEach(this::copyRange);
         }
@@ -103,7 +111,7 @@ final class RollbackCopies {
 
     /** Returns whether a copy is in progress or complete, or {@link #runMaintenance} may have a range to copy. */
     boolean mayNeedCopies() {
-        return activeCount > 0
+        return isCopying
                 || !completedCopies.isEmpty()
                 || !replicas.getRetainedRanges().listExtents().isEmpty();
     }
@@ -113,7 +121,7 @@ final class RollbackCopies {
     }
 
     private boolean isReplicaUnchanged(Copy copy) {
-        ArcReplica replica = replicas.find(copy.arcId());
+        ArcReplica replica = replicas.find(copy.request().arcId());
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
         return machine != null && machine.getAppliedIndex() == copy.appliedIndex();
     }
@@ -122,12 +130,14 @@ final class RollbackCopies {
         if (response instanceof Response.ErrorResponse error) {
             LOGGER.error(
                     "This node keeps its outdated replica of arc {} until it has saved a copy, or the upgrade is finalized: {}",
-                    copy.arcId(),
+                    copy.request().arcId(),
                     error.message());
-            context.scheduler().schedule(RETRY_NANOS, () -> busyArcIds.remove(copy.arcId()));
+            context.scheduler()
+                    .schedule(
+                            RETRY_NANOS, () -> busyArcIds.remove(copy.request().arcId()));
         } else {
             completedCopies.add(copy);
-            busyArcIds.remove(copy.arcId());
+            busyArcIds.remove(copy.request().arcId());
         }
     }
 
@@ -140,13 +150,9 @@ final class RollbackCopies {
     private void copyRange(Placement placement) {
         long arcId = placement.arc().id();
         Extent extent = placement.arc().extent();
-        IntervalSet unsaved = IntervalSet.copyOf(replicas.getRetainedRanges().listIntervals(extent));
         RetainedRange range = replicas.getRetainedRanges().findRange(extent);
-        completedCopies.stream()
-                .filter(copy -> range != null && copy.appliedIndex() == range.appliedIndex())
-                .forEach(copy -> copy.intervals().forEach(unsaved::remove));
-        if (!unsaved.isEmpty() && copiedArcIds.add(arcId)) {
-            saveIntervals(arcId, extent, unsaved.toList(), response -> {
+        if (range != null && range.appliedIndex() == 0 && !isCopying && copiedArcIds.add(arcId)) {
+            saveCopy(createRequest(arcId, extent, replicas.getRetainedRanges().listIntervals(extent)), response -> {
                 if (response instanceof Response.ErrorResponse error) {
                     LOGGER.error(
                             "Do not roll this node back before it has a replica of arc {}: {}", arcId, error.message());
@@ -155,15 +161,16 @@ final class RollbackCopies {
         }
     }
 
-    private void saveIntervals(long arcId, Extent extent, List<Interval> intervals, Consumer<Response> callback) {
-        activeCount++;
-        saver.saveIntervals(
-                new RepairRequest.SaveIntervals(
-                        arcId, context.scheduler().getWallClockMillis(), extent.getKeyPrefix(), intervals),
-                /* isPending= */ true,
-                response -> {
-                    activeCount--;
-                    callback.accept(response);
-                });
+    private RepairRequest.SaveIntervals createRequest(long arcId, Extent extent, List<Interval> intervals) {
+        return new RepairRequest.SaveIntervals(
+                arcId, context.scheduler().getWallClockMillis(), extent.getKeyPrefix(), intervals);
+    }
+
+    private void saveCopy(RepairRequest.SaveIntervals request, Consumer<Response> callback) {
+        isCopying = true;
+        saver.savePendingCopy(request, Math.max(0, context.log().getDiskSpace().spareBytes() / 2), response -> {
+            isCopying = false;
+            callback.accept(response);
+        });
     }
 }

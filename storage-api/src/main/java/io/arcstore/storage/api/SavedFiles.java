@@ -23,6 +23,9 @@ public interface SavedFiles {
 
     void deletePendingFiles() throws IOException;
 
+    /** Deletes the file {@code name} if it is pending. */
+    void deletePendingFile(String name) throws IOException;
+
     /** Returns the permanent files. */
     List<SavedFile> listFiles() throws IOException;
 }

@@ -19,6 +19,7 @@ public final class SimulatedDisk {
     private final SimulatedDocumentStore store;
     private long maxLatencyNanos = HEALTHY_MAX_LATENCY_NANOS;
     private long addedFlushLatencyNanos;
+    private long spareBytes = 1L << 40;
     private long addedLatencyNanos;
     private long storeBytesPerSecond;
     private long storeIdleNanos;
@@ -107,6 +108,14 @@ public final class SimulatedDisk {
     /** Runs {@code onFailure}, which must stop the process, in place of the next sync. Null withdraws the fault. */
     public void failNextSync(@Nullable Runnable onFailure) {
         onSyncFailure = onFailure;
+    }
+
+    public void setSpareBytes(long byteCount) {
+        spareBytes = byteCount;
+    }
+
+    long getSpareBytes() {
+        return spareBytes;
     }
 
     boolean isFull() {

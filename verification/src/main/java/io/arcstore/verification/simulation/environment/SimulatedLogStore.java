@@ -135,8 +135,9 @@ public final class SimulatedLogStore implements LogStore {
 
     @Override
     public DiskSpace getDiskSpace() {
-        long spareBytes = disk.isFull() ? 0 : 1L << 40;
-        return new DiskSpace(spareBytes, spareBytes, disk.isFull(), disk.isFull(), false);
+        long capacityBytes = disk.isFull() ? 0 : 1L << 40;
+        return new DiskSpace(
+                Math.min(capacityBytes, disk.getSpareBytes()), capacityBytes, disk.isFull(), disk.isFull(), false);
     }
 
     public long getUnsyncedBytes() {

@@ -39,6 +39,11 @@ public final class SimulatedSavedFiles implements SavedFiles {
     }
 
     @Override
+    public void deletePendingFile(String name) {
+        pendingFiles.remove(name);
+    }
+
+    @Override
     public List<SavedFile> listFiles() {
         return permanentFiles.entrySet().stream()
                 .map(file -> new SavedFile(file.getKey(), file.getValue().size()))

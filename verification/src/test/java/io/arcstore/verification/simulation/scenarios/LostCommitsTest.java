@@ -10,6 +10,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.wire.Codec;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
@@ -369,7 +370,22 @@ class LostCommitsTest extends OutcomeScenario {
         cluster.waitUntil("n3 has skipped the split", () -> getCounter("n3", "snapshots_installed") > 0);
         // A topology that n3 has yet to store would replace the version.
         cluster.runFor(3 * SECOND);
+        restartThirdOwnerAfterFlush();
         storeVersionOnOwners(ClusterVersion.INITIAL);
+        editRetainedRanges(
+                "n3",
+                (key, range) -> new StoreOperation.PutMetadata(
+                        key,
+                        Codec.of(Arc.class)
+                                .encode(new Arc(
+                                        range.id(),
+                                        0,
+                                        0,
+                                        range.extent(),
+                                        List.of(),
+                                        range.fence(),
+                                        range.moveEpoch(),
+                                        0))));
         restartThirdOwnerAfterFlush();
 
         getDisk("n3")

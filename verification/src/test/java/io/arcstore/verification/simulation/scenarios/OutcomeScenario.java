@@ -2,6 +2,7 @@ package io.arcstore.verification.simulation.scenarios;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterState;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Release;
@@ -16,7 +17,9 @@ import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** The base of the scenarios of logged outcomes. */
 abstract class OutcomeScenario extends Scenario {
@@ -108,5 +111,18 @@ abstract class OutcomeScenario extends Scenario {
     final void putMetadataOnOwners(byte[] key, byte[] value) {
         OWNERS.forEach(nodeId ->
                 getDisk(nodeId).getStore().write(List.of(new StoreOperation.PutMetadata(key, value)), () -> {}));
+    }
+
+    /** Writes the result of {@code editor} for the key and the descriptor of each retained range with which the process has started. */
+    final void editRetainedRanges(String nodeId, BiFunction<byte[], Arc, StoreOperation> editor) {
+        List<StoreOperation> operations = new ArrayList<>();
+        byte kind = MetadataKind.PARTIAL_SNAPSHOT.createKey(0, 0)[0];
+        getDisk(nodeId).getStore().loadMetadata((key, value) -> {
+            Arc range = key[0] == kind ? Codec.of(Arc.class).decode(value) : null;
+            if (range != null && range.id() < 0) {
+                operations.add(editor.apply(key, range));
+            }
+        });
+        getDisk(nodeId).getStore().write(operations, () -> {});
     }
 }

@@ -4,14 +4,18 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ClusterVersion;
+import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.Release;
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,8 +47,39 @@ class RollbackCopyTest extends OutcomeScenario {
     void rangeIsCopiedOnce(boolean movesParent) {
         startThirdOwnerAfterSplit(movesParent);
         cluster.runFor(10 * SECOND);
+        restartThirdOwnerAfterFlush();
 
         assertOverrideSavesProfile();
+    }
+
+    @Test
+    void copyWaitsForTwiceItsSizeOfSpareSpace() {
+        startThirdOwnerAfterSplit(false);
+        getDisk("n3").setSpareBytes(100);
+        cluster.runFor(10 * SECOND);
+        assertThat(isProfileRetained()).isFalse();
+
+        getDisk("n3").setSpareBytes(1L << 40);
+        cluster.runFor(70 * SECOND);
+
+        assertOverrideSavesProfile();
+    }
+
+    @Test
+    void nodeThatMissesTheOverrideKeepsItsCopyBeforeTheArcStartsEmpty() {
+        startThirdOwnerAfterSplit(false);
+        cluster.runFor(10 * SECOND);
+        restartThirdOwnerAfterFlush();
+        editRetainedRanges("n3", (key, _) -> new StoreOperation.DeleteMetadata(key));
+        rollBackThirdOwner();
+        Placement child =
+                cluster.getTopology().getPlacement(inspector.getArc(PROFILE).id());
+
+        Response answer =
+                callNode("n3", new RepairRequest.FindRetainedRange(child.arc().id(), child.updatedEpoch()));
+
+        assertThat(answer).isInstanceOf(Response.Done.class);
+        assertThat(listSavedValues("n3")).containsExactly(OLD_VALUE);
     }
 
     @ParameterizedTest
