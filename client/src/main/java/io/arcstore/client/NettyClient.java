@@ -55,6 +55,8 @@ final class NettyClient implements ArcstoreClient {
     private final LoopAffinity affinity;
     private final SharedTopology sharedTopology;
     private final AtomicInteger inFlightCount = new AtomicInteger();
+    private final WideReadBudget wideReadBudget =
+            new WideReadBudget(Runtime.getRuntime().maxMemory() / 8);
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
     /** A read or a write. */
@@ -92,12 +94,15 @@ final class NettyClient implements ArcstoreClient {
     public CompletableFuture<Page> readAsync(String coordinate, List<Subring> subrings) {
         Objects.requireNonNull(coordinate, "coordinate");
         List<Subring> copy = List.copyOf(subrings);
-        return submitAsSmall(
+        return wideReadBudget.admitRead(
                 coordinate,
-                readTimeoutNanos,
-                (router, timeoutNanos, onSuccess, onFailure) ->
-                        router.read(coordinate, copy, timeoutNanos, onSuccess, onFailure),
-                Router::addNodesOfRefusal);
+                copy,
+                () -> submitAsSmall(
+                        coordinate,
+                        readTimeoutNanos,
+                        (router, timeoutNanos, onSuccess, onFailure) ->
+                                router.read(coordinate, copy, timeoutNanos, onSuccess, onFailure),
+                        Router::addNodesOfRefusal));
     }
 
     @Override

@@ -9,9 +9,10 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.routing.QueryCache.QueryState;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates small reads across the partitions of a root in the client, which takes two round trips: the scans, and then the
@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class SplitRootReader {
     private static final long MAX_RESULT_BYTES = 1 << 20;
     private static final int MAX_ATTEMPTS = 3;
-
-    /** Beyond this, the state of the least recently used query is dropped. */
-    private static final int MAX_QUERIES = 256;
 
     /** Longer than a failover. A node may reach a partition that this client cannot. */
     private static final long STEP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -48,25 +45,11 @@ final class SplitRootReader {
     private final RouterContext context;
     private final RandomGenerator random;
     private final CommitPausePolicy commitPausePolicy = new CommitPausePolicy();
-    private final Map<List<Scan>, QueryState> queries = new LinkedHashMap<>(16, 0.75f, true);
+    private final QueryCache queries = new QueryCache();
     private final Map<Long, VersionSpan> versionSpans = new HashMap<>();
 
     /** The times at which a partition first and last reported its newest known version. */
     private record VersionSpan(long version, long firstNanos, long lastNanos) {}
-
-    private static final class QueryState {
-        final DelegationPolicy policy = new DelegationPolicy();
-
-        /** What the last snapshot found empty. */
-        Set<PartitionInterval> emptyIntervals = Set.of();
-
-        /** The partitions of the root under {@link #topology}, or null. One that has been split since refuses its scan. */
-        @Nullable
-        List<Arc> partitions;
-
-        @Nullable
-        Topology topology;
-    }
 
     SplitRootReader(RouterContext context, RandomGenerator random) {
         this.context = context;
@@ -81,10 +64,7 @@ final class SplitRootReader {
                 || Scan.isOneLongScan(plan.scans())) {
             return false;
         }
-        QueryState query = queries.computeIfAbsent(plan.scans(), scans -> new QueryState());
-        if (queries.size() > MAX_QUERIES) {
-            queries.remove(queries.keySet().iterator().next());
-        }
+        QueryState query = queries.getState(plan.scans());
         if (!query.policy.admitRead(getNanos())) {
             return false;
         }
@@ -147,8 +127,8 @@ final class SplitRootReader {
         void start() {
             QueryState query = read.query();
             Topology topology = context.table().getTopology();
-            if (query.partitions == null || attemptIndex > 0 || query.topology != topology) {
-                query.topology = topology;
+            if (query.partitions == null || attemptIndex > 0 || !query.topology.refersTo(topology)) {
+                query.topology = new WeakReference<>(topology);
                 query.partitions = context.table()
                         .findCovering(Interval.ofSubtree(read.plan().root()));
             }
@@ -195,7 +175,7 @@ final class SplitRootReader {
 
         @Override
         public boolean wasEmpty(PartitionInterval key) {
-            return read.query().emptyIntervals.contains(key);
+            return read.query().wasEmpty(key);
         }
 
         @Override
@@ -211,7 +191,7 @@ final class SplitRootReader {
         @Override
         public void onSnapshot(List<ScanResult> results, List<String> nodes) {
             recordDuration();
-            read.query().emptyIntervals = emptyIntervals;
+            queries.setEmptyIntervals(read.query(), emptyIntervals);
             read.query().policy.recordSnapshot(scannedPartitions.size() - neededPartitionIds.size(), getNanos());
             completeRead(new Response.ReadResult(topologyEpoch, 0, nodes, results));
         }
