@@ -33,12 +33,13 @@ public final class ClientTls {
     public static SslContextBuilder createBuilder(Path caFile) {
         try {
             return SslContextBuilder.forClient()
-                    .trustManager(caFile.toFile())
+                    .trustManager(PemCertificates.readCertificates(caFile))
                     .protocols(PROTOCOL)
                     .endpointIdentificationAlgorithm("HTTPS");
-        } catch (IllegalArgumentException failure) {
+        } catch (IOException failure) {
             throw new ArcstoreException(
-                    ErrorCode.INVALID_REQUEST, "the CA file " + caFile + " is not a readable file of PEM certificates");
+                    ErrorCode.INVALID_REQUEST,
+                    "the CA file " + caFile + " is not a readable file of PEM certificates: " + failure.getMessage());
         }
     }
 

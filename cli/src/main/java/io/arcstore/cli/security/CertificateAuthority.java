@@ -1,10 +1,10 @@
 package io.arcstore.cli.security;
 
+import io.arcstore.client.PemCertificates;
 import io.arcstore.client.options.PrivateFiles;
 import io.arcstore.client.options.TokenOptions;
 import io.arcstore.server.security.NodeCredentials;
 import io.arcstore.server.security.ServerTls;
-import io.arcstore.server.security.TlsIdentity;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -84,7 +84,7 @@ public final class CertificateAuthority {
             }
             return new CertificateAuthority(
                     directory,
-                    JcaX500NameUtil.getSubject(TlsIdentity.readCertificates(directory.resolve(ServerTls.CA_FILE))
+                    JcaX500NameUtil.getSubject(PemCertificates.readCertificates(directory.resolve(ServerTls.CA_FILE))
                             .getFirst()),
                     new JcaPEMKeyConverter()
                             .setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC")
@@ -146,7 +146,7 @@ public final class CertificateAuthority {
 
     /** Returns the fingerprint of a node that has loaded its current directory. */
     public String computeFingerprint() throws IOException {
-        List<X509Certificate> authorities = TlsIdentity.readCertificates(directory.resolve(ServerTls.CA_FILE));
+        List<X509Certificate> authorities = PemCertificates.readCertificates(directory.resolve(ServerTls.CA_FILE));
         return NodeCredentials.computeFingerprint(
                 readRootTokens(), authorities, authorities.getFirst().getSubjectX500Principal());
     }
@@ -156,7 +156,7 @@ public final class CertificateAuthority {
         Path file = directory.resolve(NODES_DIRECTORY).resolve(host).resolve(ServerTls.CERTIFICATE_FILE);
         return Files.notExists(file)
                 ? Optional.empty()
-                : Optional.of(TlsIdentity.readCertificates(file)
+                : Optional.of(PemCertificates.readCertificates(file)
                         .getFirst()
                         .getSerialNumber()
                         .toString());
@@ -185,7 +185,7 @@ public final class CertificateAuthority {
 
     /** A new certificate is valid for as long as the one that it replaces was. */
     private void updateCertificates(Path target, KeyPurposeId... purposes) throws IOException {
-        X509Certificate current = TlsIdentity.readCertificates(target.resolve(ServerTls.CERTIFICATE_FILE))
+        X509Certificate current = PemCertificates.readCertificates(target.resolve(ServerTls.CERTIFICATE_FILE))
                 .getFirst();
         if (JcaX500NameUtil.getIssuer(current).equals(name)) {
             copyAuthorities(target);
@@ -211,8 +211,10 @@ public final class CertificateAuthority {
         Path caFile = directory.resolve(ServerTls.CA_FILE);
         GeneralName hostName =
                 new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
-        SubjectPublicKeyInfo authorityKey = SubjectPublicKeyInfo.getInstance(
-                TlsIdentity.readCertificates(caFile).getFirst().getPublicKey().getEncoded());
+        SubjectPublicKeyInfo authorityKey = SubjectPublicKeyInfo.getInstance(PemCertificates.readCertificates(caFile)
+                .getFirst()
+                .getPublicKey()
+                .getEncoded());
         X509v3CertificateBuilder certificate = createBuilder(new X500Name("O=Arcstore"), keys, validity)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))

@@ -46,8 +46,8 @@ public final class NodeCredentialFiles {
             CredentialReloader.startPolling(tls::reloadFiles);
         }
         if (tokenFile != null && Files.isRegularFile(tokenFile)) {
-            CredentialReloader.startPolling(
-                    () -> credentials.replaceRootTokens(validateTokens(TokenOptions.readTokens(tokenFile))));
+            CredentialReloader.startPolling(() -> credentials.replaceRootTokens(
+                    validateTokens(TokenOptions.readTokens(tokenFile, credentials.getRootTokens()))));
         }
         return credentials;
     }

@@ -2,7 +2,9 @@ package io.arcstore.cli.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.client.ClientTls;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.ServerTls;
 import io.arcstore.server.security.TlsIdentity;
@@ -84,6 +86,17 @@ class CertificateReloadTest {
         Files.writeString(directory.resolve(ServerTls.CA_FILE), pem + pem.substring(0, pem.length() / 2));
 
         assertReloadIsRefused(tls, "truncated");
+    }
+
+    @Test
+    void clientRefusesACaFileThatEndsWithinItsSecondCertificate() throws IOException {
+        Path caFile = authority.issueForNode("db1", VALIDITY).resolve(ServerTls.CA_FILE);
+        String pem = Files.readString(caFile);
+
+        for (int length = 1; length <= pem.lastIndexOf("-----"); length++) {
+            Files.writeString(caFile, pem + pem.substring(0, length));
+            assertThatThrownBy(() -> ClientTls.createBuilder(caFile)).hasMessageContaining("truncated");
+        }
     }
 
     @Test

@@ -1,10 +1,12 @@
 package io.arcstore.client.options;
 
+import io.arcstore.model.TokenText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -20,8 +22,13 @@ public final class TokenOptions {
 
     /** Returns the tokens in {@code file}, one per line, and skips lines that start with {@code #}. There is at least one. */
     public static List<String> readTokens(Path file) throws IOException {
-        List<String> tokens = Files.readString(file)
-                .lines()
+        return readTokens(file, List.of());
+    }
+
+    /** Like {@link #readTokens(Path)}, and also refuses a file that ends within one of {@code previousTokens}. */
+    public static List<String> readTokens(Path file, List<String> previousTokens) throws IOException {
+        String content = Files.readString(file);
+        List<String> tokens = content.lines()
                 .map(String::strip)
                 .filter(line -> !line.isEmpty() && !line.startsWith("#"))
                 .toList();
@@ -33,7 +40,22 @@ public final class TokenOptions {
                     "the token file " + file
                             + " has a line that is neither a token, of ASCII characters without spaces, nor a comment that starts with '#'");
         }
+        String lastToken = tokens.get(tokens.size() - 1);
+        if (content.endsWith(lastToken)
+                && !previousTokens.contains(lastToken)
+                && Stream.concat(previousTokens.stream(), tokens.stream())
+                        .anyMatch(token -> isTruncated(lastToken, token))) {
+            throw new IOException("the token file " + file
+                    + " ends with a truncated token; if the token is complete, add a line break after it");
+        }
         return tokens;
+    }
+
+    /** Returns whether {@code text} is a proper prefix of {@code knownToken}, or of a token of the same generated form. */
+    private static boolean isTruncated(String text, String knownToken) {
+        return text.length() < knownToken.length()
+                && (knownToken.startsWith(text)
+                        || TokenText.isGeneratedRootToken(text + knownToken.substring(text.length())));
     }
 
     public static Optional<String> findEnvironmentToken() {

@@ -57,6 +57,10 @@ public final class NodeCredentials {
         return TokenText.computeSha256(rootTokens + " " + signatures + " " + issuer);
     }
 
+    public List<String> getRootTokens() {
+        return rootTokens;
+    }
+
     public String getPresentedToken() {
         return rootTokens.getFirst();
     }

@@ -1,8 +1,7 @@
 package io.arcstore.server.security;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.arcstore.client.ClientTls;
+import io.arcstore.client.PemCertificates;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -10,22 +9,16 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,31 +37,6 @@ public record TlsIdentity(
         List<X509Certificate> authorities,
         SslContext acceptor,
         SslContext dialer) {
-    private static final Pattern PEM_CERTIFICATE =
-            Pattern.compile("-+BEGIN [A-Z0-9 ]*CERTIFICATE-+[^-]*(-+END [A-Z0-9 ]*CERTIFICATE-+)?");
-
-    /** Returns the certificates of a PEM file, of which there is at least one. Other blocks, such as a key, are skipped. */
-    public static List<X509Certificate> readCertificates(Path file) throws IOException {
-        try {
-            List<X509Certificate> certificates = new ArrayList<>();
-            Matcher block = PEM_CERTIFICATE.matcher(Files.readString(file, ISO_8859_1));
-            while (block.find()) {
-                if (block.group(1) == null) {
-                    throw new IOException(file + " has a truncated certificate");
-                }
-                certificates.add((X509Certificate) CertificateFactory.getInstance("X.509")
-                        .generateCertificate(
-                                new ByteArrayInputStream(block.group().getBytes(ISO_8859_1))));
-            }
-            if (certificates.isEmpty()) {
-                throw new IOException(file + " has no certificate");
-            }
-            return certificates;
-        } catch (CertificateException failure) {
-            throw new IOException(file + " is not a file of PEM certificates: " + failure.getMessage(), failure);
-        }
-    }
-
     /**
      * Clients and peers share the port of a node, so it asks for a certificate but requires one only of a peer.
      *
@@ -78,9 +46,9 @@ public record TlsIdentity(
         Path caFile = directory.resolve(ServerTls.CA_FILE);
         Path certificateFile = directory.resolve(ServerTls.CERTIFICATE_FILE);
         File keyFile = directory.resolve(ServerTls.KEY_FILE).toFile();
-        List<X509Certificate> chain = readCertificates(certificateFile);
+        List<X509Certificate> chain = PemCertificates.readCertificates(certificateFile);
         X509Certificate certificate = chain.getFirst();
-        List<X509Certificate> authorities = readCertificates(caFile);
+        List<X509Certificate> authorities = PemCertificates.readCertificates(caFile);
         try {
             certificate.checkValidity();
             SslContext dialer = ClientTls.createBuilder(caFile)
