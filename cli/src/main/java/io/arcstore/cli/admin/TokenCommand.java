@@ -18,7 +18,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,7 +101,9 @@ public final class TokenCommand {
                     writeToken(client, outputFile);
                 }
             } catch (IOException | UncheckedIOException failure) {
-                if (createdToken != null) {
+                if (createdToken != null && isInOutputFile(createdToken)) {
+                    System.err.println("Token '" + name + "' is valid, and is in " + outputFile + ".");
+                } else if (createdToken != null) {
                     System.err.println("Revoking token '" + name + "', because the output failed.");
                     ControllerCalls.call(
                             client,
@@ -111,9 +115,25 @@ public final class TokenCommand {
             return ExitCode.OK;
         }
 
+        private boolean isInOutputFile(AccessToken token) {
+            try {
+                return outputFile != null
+                        && TokenText.computeDigest(Files.readString(outputFile).strip())
+                                .equals(token.digest());
+            } catch (IOException _) {
+                return false;
+            }
+        }
+
         private void printToken(ArcstoreClient client) throws IOException {
             // The shell creates the target of a redirection with its own umask.
             if (Files.isRegularFile(STANDARD_OUTPUT)) {
+                // The link has the access mode of descriptor 1. If that was closed, the JVM has reused it for a file of
+                // its own.
+                if (!Files.getPosixFilePermissions(STANDARD_OUTPUT, LinkOption.NOFOLLOW_LINKS)
+                        .contains(PosixFilePermission.OWNER_WRITE)) {
+                    throw new IOException("standard output is not open for writing");
+                }
                 PrivateFiles.restrictFile(STANDARD_OUTPUT);
             }
             String text = createToken(client);

@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -43,6 +44,30 @@ class CommandOutputIT {
                         .redirectOutput(new File("/dev/full")))
                 .requireFailure(1, "cannot write to standard output");
         cluster.run("token", "create", "shop", "--role=read").requireSuccess();
+    }
+
+    @Test
+    void tokenInItsOutputFileStaysValidIfTheConfirmationFails() {
+        String file = directory.resolve("gateway.token").toString();
+        CommandResult.run(cluster.createBuilder(
+                                TestCluster.LAUNCHER, "token", "create", "writer", "--role=write", "--output", file)
+                        .redirectOutput(new File("/dev/full")))
+                .requireFailure(1, "cannot write to standard output");
+        cluster.run("put", "users/5", "1", "--token-file", file).requireSuccess();
+    }
+
+    /** If descriptor 1 is closed, the JVM opens a file of the JDK in this way. */
+    @Test
+    void readOnlyStandardOutputKeepsItsPermissions() throws IOException {
+        var permissions = PosixFilePermissions.fromString("rw-r--r--");
+        Path file = Files.setPosixFilePermissions(Files.createFile(directory.resolve("modules")), permissions);
+        ProcessBuilder builder =
+                cluster.createBuilder(TestCluster.LAUNCHER, "token", "create", "reader", "--role=read");
+        builder.command().addAll(0, List.of("bash", "-c", "exec \"$@\" 1<\"$0\"", file.toString()));
+
+        CommandResult.run(builder).requireFailure(1, "standard output");
+
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(permissions);
     }
 
     @Test
