@@ -42,6 +42,10 @@ final class Importer {
     /** About 10 ms of work for the event loop of a node, which is how long other requests can queue behind an import. */
     private static final int MAX_IN_FLIGHT_RECORDS = 2048;
 
+    /** The errors that one record can cause for its batch. Each proves that the batch had no effect. */
+    private static final List<ErrorCode> RECORD_REFUSALS =
+            List.of(ErrorCode.FORBIDDEN, ErrorCode.TOO_LARGE, ErrorCode.INVALID_COORDINATE, ErrorCode.INVALID_DOCUMENT);
+
     private static final int MAX_ATTEMPTS = 10;
     private static final long FIRST_RETRY_DELAY_MILLIS = 50;
 
@@ -73,17 +77,18 @@ final class Importer {
     }
 
     private static final class Batch {
-        final long firstLineNumber;
         final List<Operation> operations = new ArrayList<>();
+        final List<Long> lineNumbers = new ArrayList<>();
 
-        /** Completes with null when the batch is stored, and otherwise with the cause. */
+        /** Completes with null when the batch is stored as a whole, and otherwise with the cause. */
         final CompletableFuture<@Nullable Throwable> outcome = new CompletableFuture<>();
 
         long byteCount;
 
-        Batch(long firstLineNumber) {
-            this.firstLineNumber = firstLineNumber;
-        }
+        /** The length of the prefix of {@link #operations} that is known to be stored. */
+        int storedCount;
+
+        boolean isCompleted;
     }
 
     /** {@code progressListener} receives the number of stored records whenever it grows. */
@@ -128,7 +133,8 @@ final class Importer {
     private void addRecord(Operation record, long lineNumber, int byteCount) {
         Coordinate coordinate = Coordinate.parseStrictly(record.coordinate());
         Coordinate root = rootDepths.getRoot(coordinate);
-        Batch batch = unsentByRoot.computeIfAbsent(root, _ -> new Batch(lineNumber));
+        Batch batch = unsentByRoot.computeIfAbsent(root, _ -> new Batch());
+        batch.lineNumbers.add(lineNumber);
         batch.operations.add(Operation.put(coordinate.toString(), record.json()));
         batch.byteCount += byteCount;
         unsentBytes += byteCount;
@@ -157,53 +163,75 @@ final class Importer {
         for (Operation operation : batch.operations) {
             Batch predecessor = lastWriterByCoordinate.get(operation.coordinate());
             // A write with an unknown outcome could still be applied after this batch.
-            if (predecessor != null && awaitOutcome(predecessor) != null) {
+            if (predecessor != null && !awaitStored(predecessor)) {
                 return;
             }
         }
-        if (failure == null || batch.firstLineNumber < failure.lineNumber()) {
+        if (failure == null || batch.lineNumbers.getFirst() < failure.lineNumber()) {
             batch.operations.forEach(operation -> lastWriterByCoordinate.put(operation.coordinate(), batch));
             inFlight.add(batch);
             inFlightBytes += batch.byteCount;
             inFlightRecordCount += batch.operations.size();
-            attemptWrite(batch, 1);
+            attemptWrite(batch.operations, batch.outcome, 1);
         }
     }
 
     /** Repeats a batch only after OVERLOADED, which proves that it had no effect. Runs on any thread. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void attemptWrite(Batch batch, int attemptNumber) {
-        batchWriter.apply(batch.operations).whenComplete((_, cause) -> {
+    private void attemptWrite(
+            List<Operation> operations, CompletableFuture<@Nullable Throwable> outcome, int attemptNumber) {
+        batchWriter.apply(operations).whenComplete((_, cause) -> {
             if (cause != null && hasCode(cause, ErrorCode.OVERLOADED) && attemptNumber < MAX_ATTEMPTS) {
                 CompletableFuture.delayedExecutor(
                                 FIRST_RETRY_DELAY_MILLIS << (attemptNumber - 1), TimeUnit.MILLISECONDS)
-                        .execute(() -> attemptWrite(batch, attemptNumber + 1));
+                        .execute(() -> attemptWrite(operations, outcome, attemptNumber + 1));
             } else {
-                batch.outcome.complete(cause);
+                outcome.complete(cause);
             }
         });
     }
 
     private void awaitOldestBatch() {
         Batch batch = inFlight.remove();
-        Throwable cause = awaitOutcome(batch);
+        awaitStored(batch);
         inFlightBytes -= batch.byteCount;
         inFlightRecordCount -= batch.operations.size();
         batch.operations.forEach(operation -> lastWriterByCoordinate.remove(operation.coordinate(), batch));
-        if (cause == null) {
-            storedCount += batch.operations.size();
-            progressListener.accept(storedCount);
-        } else if (hasCode(cause, ErrorCode.OUTCOME_UNKNOWN)) {
-            unknownCount += batch.operations.size();
-        }
     }
 
-    private @Nullable Throwable awaitOutcome(Batch batch) {
-        Throwable cause = batch.outcome.join();
-        if (cause != null) {
-            recordFailure(batch.firstLineNumber, cause);
+    /** Returns whether all records of {@code batch} are stored. */
+    private boolean awaitStored(Batch batch) {
+        if (!batch.isCompleted) {
+            batch.isCompleted = true;
+            completeBatch(batch);
         }
-        return cause;
+        return batch.storedCount == batch.operations.size();
+    }
+
+    /** Counts the outcome. A batch with a refused record is bisected, which stores the records before that one. */
+    private void completeBatch(Batch batch) {
+        int sliceLength = batch.operations.size();
+        CompletableFuture<@Nullable Throwable> outcome = batch.outcome;
+        while (true) {
+            Throwable cause = outcome.join();
+            if (cause == null) {
+                batch.storedCount += sliceLength;
+                storedCount += sliceLength;
+                progressListener.accept(storedCount);
+                sliceLength = Math.min(sliceLength, batch.operations.size() - batch.storedCount);
+            } else if (sliceLength > 1 && RECORD_REFUSALS.stream().anyMatch(code -> hasCode(cause, code))) {
+                sliceLength /= 2;
+            } else {
+                unknownCount += hasCode(cause, ErrorCode.OUTCOME_UNKNOWN) ? sliceLength : 0;
+                recordFailure(batch.lineNumbers.get(batch.storedCount), cause);
+                return;
+            }
+            if (sliceLength == 0) {
+                return;
+            }
+            outcome = new CompletableFuture<>();
+            attemptWrite(batch.operations.subList(batch.storedCount, batch.storedCount + sliceLength), outcome, 1);
+        }
     }
 
     private void recordFailure(long lineNumber, Throwable cause) {

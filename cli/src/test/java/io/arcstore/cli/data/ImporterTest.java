@@ -174,6 +174,25 @@ class ImporterTest {
         assertThat(stored).doesNotContainKey(formatCoordinate(failedIndex));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 500, 999, 1000, 1700})
+    void namesTheRefusedRecordOfABatchAndStoresThoseBeforeIt(int refusedIndex) {
+        String text = IntStream.rangeClosed(0, 1700)
+                .mapToObj(index -> formatRecord("users/1/" + (index == refusedIndex ? "billing" : index % 1000), "1"))
+                .collect(Collectors.joining());
+
+        Importer.Result result = importText(
+                text,
+                batch -> batch.stream()
+                                .anyMatch(operation -> operation.coordinate().endsWith("billing"))
+                        ? createFailure(ErrorCode.FORBIDDEN)
+                        : storeBatch(batch));
+
+        assertThat(result.failure().lineNumber()).isEqualTo(refusedIndex + 1);
+        assertThat(result.storedCount()).isEqualTo(refusedIndex);
+        assertThat(stored).hasSize(Math.min(refusedIndex, 1000));
+    }
+
     @Test
     void retriesAnOverloadedWrite() {
         AtomicInteger batchCount = new AtomicInteger();
