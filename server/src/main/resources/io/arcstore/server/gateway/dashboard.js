@@ -242,6 +242,7 @@ function markStale(reason) {
 async function pollStatus() {
   const staleTimer = setTimeout(markStale, STALE_AFTER_MILLIS, 'The gateway has not answered the status request yet');
   const startMillis = performance.now();
+  const token = sessionStorage.getItem('token');
   try {
     cluster = addDerivedFields(await (await fetchResource('v1/status?arcs=true')).json(), cluster);
     [renderSummary, renderZones, renderBlockers, renderMoves, renderRoots, renderHotArcs, renderNodes]
@@ -251,7 +252,7 @@ async function pollStatus() {
     Object.assign(getElement('cluster'), {hidden: false, className: ''});
   } catch (failure) {
     markStale(failure.message);
-    if (failure.status === 401 || failure.status === 403) {
+    if ((failure.status === 401 || failure.status === 403) && token === sessionStorage.getItem('token')) {
       sessionStorage.removeItem('token');
     }
   }
@@ -260,11 +261,11 @@ async function pollStatus() {
   schedulePoll(Math.max(MIN_POLL_INTERVAL_MILLIS, 3 * (performance.now() - startMillis)));
 }
 
-/** Polls after `delayMillis`, or shows the login form if there is no token. */
+/** Polls after `delayMillis` if there is a token. Any error also shows the login form, because the token may be its cause. */
 function schedulePoll(delayMillis) {
   clearTimeout(pollTimer);
   const hasToken = sessionStorage.getItem('token') !== null;
-  getElement('login').hidden = hasToken;
+  getElement('login').hidden = hasToken && !getElement('error').textContent;
   if (hasToken) {
     pollTimer = setTimeout(pollStatus, delayMillis);
   } else {

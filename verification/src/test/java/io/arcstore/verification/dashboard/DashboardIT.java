@@ -92,6 +92,18 @@ class DashboardIT {
     }
 
     @Test
+    void tokenOfALaterEpochCanBeReplaced() throws Exception {
+        openDashboard("", "1");
+        submitText("token", "arc_900_" + "0".repeat(64));
+        awaitText("#error", "UNAVAILABLE");
+        assertThat(browser.findElement(By.id("login")).isDisplayed()).isTrue();
+
+        submitText("token", TOKEN);
+        awaitText("#summary", "259 of 260");
+        assertThat(browser.findElement(By.id("login")).isDisplayed()).isFalse();
+    }
+
+    @Test
     void showsStoredMarkupAsText() throws Exception {
         openDashboard("<i>zone</i>", "\"</pre><i>document</i>\"");
         submitText("token", TOKEN);
