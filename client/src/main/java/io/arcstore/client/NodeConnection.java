@@ -39,6 +39,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Replaces a socket whose peer has vanished, or whose retransmission timer has grown during a partition. */
     private static final int RESPONSE_TIMEOUT_TICKS = 10;
 
+    /** Shorter than the idle timeouts of firewalls, which drop a connection without notifying either end. */
+    private static final int HEARTBEAT_INTERVAL_TICKS = 20;
+
     private static final int OUTPUT_BUFFER_BYTES = 16 << 10;
 
     /** The call ids of a router are not negative. */
@@ -59,6 +62,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean isClusterQueryPending;
     private int version;
     private int silentTicks;
+    private int idleTicks;
     private boolean isAwaitingInput;
     private boolean isAccepted;
     private boolean hasReadCompletedFrame;
@@ -92,7 +96,16 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
             close("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
         } else if ((isAwaitingInput || isSocketFull()) && ++silentTicks > RESPONSE_TIMEOUT_TICKS) {
             close("no response within " + RESPONSE_TIMEOUT_TICKS + " s");
+        } else if (isAccepted && !isAwaitingInput && ++idleTicks >= HEARTBEAT_INTERVAL_TICKS) {
+            sendHeartbeat(Objects.requireNonNull(channel));
         }
+    }
+
+    private void sendHeartbeat(Channel socket) {
+        ByteBuf output = socket.alloc().ioBuffer();
+        Frames.writeFrame(Frames.REQUEST, CLUSTER_QUERY, output);
+        isAwaitingInput = true;
+        socket.writeAndFlush(output, socket.voidPromise());
     }
 
     private boolean isSocketFull() {
@@ -191,6 +204,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     public void channelReadComplete(ChannelHandlerContext context) {
         if (isAccepted) {
             silentTicks = 0;
+            idleTicks = 0;
             isAwaitingInput = false;
             if (!hasReadCompletedFrame) {
                 router.onPartialResponse(address);

@@ -67,6 +67,20 @@ class NodeConnectionTest {
         assertThat(connection.getQueuedRequestCount()).isZero();
     }
 
+    @Test
+    void idleConnectionSendsAHeartbeatAndClosesWithoutItsResponse() {
+        advanceSeconds(4);
+        channel.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+        channel.releaseOutbound();
+
+        advanceSeconds(20);
+        assertThat(channel.outboundMessages()).hasSize(1);
+        assertThat(channel.isOpen()).isTrue();
+
+        advanceSeconds(11);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
     private void advanceSeconds(int seconds) {
         for (int count = 0; count < seconds; count++) {
             scheduler.advanceMillis(1000);
