@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -149,7 +150,8 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        if (!(failure instanceof IOException)) {
+        // Netty throws UncheckedIOException if reading is switched on or off for a socket that the client has aborted.
+        if (!(failure instanceof IOException || failure instanceof UncheckedIOException)) {
             LOG.warn("Closing the connection from {}: {}", channel.remoteAddress(), failure.toString());
         }
         channel.close();
