@@ -24,6 +24,8 @@ public record ClientOptions(
         Duration statusTimeout,
         int ioThreadCount,
         int maxInFlightRequests) {
+    public static final Duration DEFAULT_WRITE_TIMEOUT = Duration.ofSeconds(10);
+
     public ClientOptions {
         seeds = List.copyOf(seeds);
         requirePositive("the number of seeds", seeds.size());
@@ -37,7 +39,7 @@ public record ClientOptions(
     /** Returns the defaults: 5 s for reads, 10 s for writes, 2 s for status, one I/O thread, 16,384 calls in flight. */
     public static ClientOptions of(List<String> seeds, String token) {
         return new ClientOptions(
-                seeds, token, null, Duration.ofSeconds(5), Duration.ofSeconds(10), Duration.ofSeconds(2), 1, 16_384);
+                seeds, token, null, Duration.ofSeconds(5), DEFAULT_WRITE_TIMEOUT, Duration.ofSeconds(2), 1, 16_384);
     }
 
     public ClientOptions withSeeds(List<String> addresses) {

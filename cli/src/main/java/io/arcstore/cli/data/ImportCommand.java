@@ -3,10 +3,15 @@ package io.arcstore.cli.data;
 import io.arcstore.cli.console.Failures;
 import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.json.JsonWriter;
+import io.arcstore.routing.Operation;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;
@@ -23,13 +28,17 @@ public final class ImportCommand extends ClientCommand {
     @Override
     int runCommand(ArcstoreClient client) throws IOException {
         ProgressReporter progress = new ProgressReporter("Imported");
+        WriteBarrier barrier = WriteBarrier.registerForShutdown(ClientOptions.DEFAULT_WRITE_TIMEOUT);
         Importer.Result result;
         try (InputStream input = DataFiles.openInput(file)) {
             RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
-            WriteBarrier barrier = WriteBarrier.registerForShutdown();
             ThrottledWriter throttledWriter =
                     new ThrottledWriter(batch -> barrier.startWrite(() -> client.batchAsync(batch)));
-            result = new Importer(throttledWriter::writeBatch, rootDepths, progress::reportCount).importRecords(input);
+            Function<List<Operation>, CompletableFuture<Long>> batchWriter = batch -> {
+                barrier.awaitPredecessorExpiry();
+                return throttledWriter.writeBatch(batch);
+            };
+            result = new Importer(batchWriter, rootDepths, progress::reportCount).importRecords(input);
         }
         Importer.Failure failure = result.failure();
         if (failure != null) {

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
-import io.arcstore.model.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,40 +47,57 @@ class StaleWritesIT {
 
     @Test
     void interruptedImportWritesNothingAfterItsExit() throws Exception {
-        assertImportWritesNothingAfter(ProcessHandle::destroy);
-    }
-
-    /** A killed process cannot wait for the deadlines of its writes. */
-    @Test
-    @ExpectedFailure("the document after the exit")
-    void killedImportWritesNothingAfterItsExit() throws Exception {
-        assertImportWritesNothingAfter(ProcessHandle::destroyForcibly);
-    }
-
-    private void assertImportWritesNothingAfter(Consumer<ProcessHandle> signalSender) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, 1);
                 ArcstoreClient client = cluster.connect()) {
-            Process process =
-                    cluster.createBuilder(TestCluster.LAUNCHER, "import", "-").start();
-            try (OutputStream input = process.getOutputStream()) {
-                writeBatch(input, 1);
-                TestCluster.waitUntil(
-                        "the first batch is stored", () -> client.get(PROFILE).isPresent());
-                cluster.signalNode("n1", "STOP");
-                writeBatch(input, 2);
-                signalSender.accept(process.toHandle());
-                process.waitFor();
-            } finally {
-                process.destroyForcibly();
-                cluster.signalNode("n1", "CONT");
-            }
+            signalImportDuringWrite(cluster, client, ProcessHandle::destroy);
             cluster.run("put", "users/1/billing", "3").requireSuccess();
 
-            assertThat(client.get(PROFILE).orElseThrow().getJson())
-                    .asString(UTF_8)
-                    .as("the document after the exit")
-                    .isEqualTo("1");
+            assertThat(readProfile(client)).as("the document after the exit").isEqualTo("1");
         }
+    }
+
+    /** A killed process cannot wait for the deadlines of its writes, so its rerun must. */
+    @Test
+    void rerunWritesOnlyAfterTheDeadlinesOfAKilledImport() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, 1);
+                ArcstoreClient client = cluster.connect()) {
+            signalImportDuringWrite(cluster, client, ProcessHandle::destroyForcibly);
+            long killNanos = System.nanoTime();
+            Process rerun =
+                    cluster.createBuilder(TestCluster.LAUNCHER, "import", "-").start();
+            try (OutputStream input = rerun.getOutputStream()) {
+                writeBatch(input, 3);
+                TestCluster.waitUntil(
+                        "the rerun has written", () -> readProfile(client).equals("3"));
+
+                assertThat(Duration.ofNanos(System.nanoTime() - killNanos))
+                        .isGreaterThan(ClientOptions.DEFAULT_WRITE_TIMEOUT);
+            }
+            assertThat(rerun.waitFor()).isZero();
+            assertThat(readProfile(client)).isEqualTo("3");
+        }
+    }
+
+    private static void signalImportDuringWrite(
+            TestCluster cluster, ArcstoreClient client, Consumer<ProcessHandle> signalSender) throws Exception {
+        Process process =
+                cluster.createBuilder(TestCluster.LAUNCHER, "import", "-").start();
+        try (OutputStream input = process.getOutputStream()) {
+            writeBatch(input, 1);
+            TestCluster.waitUntil(
+                    "the first batch is stored", () -> client.get(PROFILE).isPresent());
+            cluster.signalNode("n1", "STOP");
+            writeBatch(input, 2);
+            signalSender.accept(process.toHandle());
+            process.waitFor();
+        } finally {
+            process.destroyForcibly();
+            cluster.signalNode("n1", "CONT");
+        }
+    }
+
+    private static String readProfile(ArcstoreClient client) {
+        return new String(client.get(PROFILE).orElseThrow().getJson(), UTF_8);
     }
 
     @Test
