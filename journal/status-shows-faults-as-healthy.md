@@ -12,3 +12,10 @@
 `NodeReadiness` and `StatusSummary.describeState` now serve all three. The JSON status lacked full disks. `check-stop` no longer counts a stalled node as a remaining owner.
 
 **Tests.** `StatusTest`.
+
+## Gaps in the metrics
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `leaderless_replicas` was 0 after the only owner of some arcs restarted empty. | It counted only existing replicas. | It also counts owned arcs without a replica. | `NodeReadinessTest` |
+| `/metrics` lacked the four process counters of `status`. | It bypassed the handler that adds them. | It uses that handler. | `NodeRunnerTest` |

@@ -1,6 +1,7 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Topology;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -8,7 +9,7 @@ import java.util.stream.Collectors;
  * Whether a member takes part in all its arcs. Its readiness probe, its metrics and the cluster's status all show this.
  *
  * @param recoveringReplicaCount the owned arcs in which it does not vote: also the controller's, but none that a move is copying
- * @param leaderlessReplicaCount its owned replicas that have no reachable leader
+ * @param leaderlessReplicaCount the owned arcs in which it reaches no leader, also those of which it has no replica
  */
 public record NodeReadiness(long recoveringReplicaCount, long leaderlessReplicaCount, boolean isDiskStalled) {
     /** Takes the owned arcs from {@code topology}, because a node with an empty disk has no replicas to report. */
@@ -18,17 +19,22 @@ public record NodeReadiness(long recoveringReplicaCount, long leaderlessReplicaC
                 .filter(ReplicaStatus::isVoter)
                 .map(replica -> replica.arc().id())
                 .collect(Collectors.toSet());
-        return new NodeReadiness(
-                topology.getPlacements().stream()
-                        .filter(row -> row.arc().owners().contains(nodeId)
-                                && row.getTargetOwners().contains(nodeId))
-                        .filter(row -> !votingArcIds.contains(row.arc().id()))
-                        .count(),
-                status.replicas().stream()
-                        .filter(replica -> replica.leader() == null
-                                && replica.arc().owners().contains(nodeId))
-                        .count(),
-                status.isDiskStalled());
+        Set<Long> reportedArcIds =
+                status.replicas().stream().map(replica -> replica.arc().id()).collect(Collectors.toSet());
+        List<Long> recoveringArcIds = topology.getPlacements().stream()
+                .filter(row -> row.arc().owners().contains(nodeId)
+                        && row.getTargetOwners().contains(nodeId))
+                .map(row -> row.arc().id())
+                .filter(arcId -> !votingArcIds.contains(arcId))
+                .toList();
+        long missingCount = recoveringArcIds.stream()
+                .filter(arcId -> !reportedArcIds.contains(arcId))
+                .count();
+        long leaderlessCount = status.replicas().stream()
+                .filter(replica ->
+                        replica.leader() == null && replica.arc().owners().contains(nodeId))
+                .count();
+        return new NodeReadiness(recoveringArcIds.size(), missingCount + leaderlessCount, status.isDiskStalled());
     }
 
     public boolean isReady() {

@@ -5,6 +5,8 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Role;
 import io.arcstore.model.Topology;
 import io.arcstore.node.NodeEndpoint;
+import io.arcstore.node.port.ReplyChannel;
+import io.arcstore.node.port.RequestHandler;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.server.http.Endpoint;
@@ -31,6 +33,7 @@ public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> 
     private static final long MAX_BUFFERED_BYTES = 1 << 20;
 
     private final Supplier<NodeEndpoint> nodeSupplier;
+    private final RequestHandler requestHandler;
     private final Executor loop;
     private final NodeCredentials credentials;
     private final ProcessMetrics metrics;
@@ -41,11 +44,13 @@ public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> 
 
     public NodeHttpApplication(
             Supplier<NodeEndpoint> nodeSupplier,
+            RequestHandler requestHandler,
             Executor loop,
             NodeCredentials credentials,
             ProcessMetrics metrics,
             Path dataDirectory) {
         this.nodeSupplier = nodeSupplier;
+        this.requestHandler = requestHandler;
         this.loop = loop;
         this.credentials = credentials;
         this.metrics = metrics;
@@ -118,8 +123,9 @@ public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> 
 
     private CompletableFuture<NodeState> collectState(NodeEndpoint node) {
         CompletableFuture<NodeState> state = new CompletableFuture<>();
-        loop.execute(() -> node.onRequest(
+        loop.execute(() -> requestHandler.handleRequest(
                 new Request.GetNodeStatus(),
+                ReplyChannel.UNBUFFERED,
                 response -> state.complete(
                         new NodeState(response.requireType(Response.NodeStatus.class), node.getTopology()))));
         return state;

@@ -17,10 +17,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the metrics and the readiness of a node from its status. */
 final class NodeMetrics {
+    /** The counters of the status that can decrease. */
+    private static final Set<String> GAUGE_NAMES =
+            Set.of("quarantine_directories", "heap_used_bytes", "resident_bytes");
+
     private NodeMetrics() {}
 
     /** Returns whether the node belongs to a cluster, and votes under a reachable leader in every arc that it owns. */
@@ -32,9 +37,14 @@ final class NodeMetrics {
             Response.NodeStatus status, @Nullable Topology topology, Path dataDirectory) {
         List<MetricSnapshot> metrics = new ArrayList<>();
         for (CounterValue counter : status.counters()) {
+            String help = "The counter " + counter.name() + " of 'arcstore status'.";
+            if (GAUGE_NAMES.contains(counter.name())) {
+                metrics.add(createGauge(counter.name(), help, counter.value()));
+                continue;
+            }
             metrics.add(CounterSnapshot.builder()
                     .name("arcstore_" + counter.name())
-                    .help("The counter " + counter.name() + " of 'arcstore status'.")
+                    .help(help)
                     .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
                             .value((double) counter.value())
                             .build())
@@ -105,7 +115,7 @@ final class NodeMetrics {
             NodeReadiness readiness = NodeReadiness.compute(status, topology);
             metrics.add(createGauge(
                     "leaderless_replicas",
-                    "Owned replicas that have no reachable leader.",
+                    "Owned arcs in which the node reaches no leader.",
                     readiness.leaderlessReplicaCount()));
             metrics.add(createGauge(
                     "recovering_replicas",

@@ -63,7 +63,8 @@ public final class NodeNetwork {
         connections = new ConnectionSet(loop, memory.getConnectionCount());
         transport = new PeerTransport(self, connections, credentials, memory, this::getNode);
         ProcessMetrics metrics = new ProcessMetrics(credentials.findTls());
-        http = new NodeHttpApplication(this::getNode, loop, credentials, metrics, configuration.dataDirectory())
+        http = new NodeHttpApplication(
+                        this::getNode, requestHandler, loop, credentials, metrics, configuration.dataDirectory())
                 .createService();
         clients = new ClientSession.Shared(
                 loop,
