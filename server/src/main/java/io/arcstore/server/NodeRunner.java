@@ -5,6 +5,7 @@ import io.arcstore.storage.DataDirectory;
 import io.arcstore.storage.common.CorruptDataException;
 import io.arcstore.storage.common.ReopenRequiredException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -112,7 +113,31 @@ public final class NodeRunner {
                     configuration.member().address(),
                     configuration.heapBytes() >> 20);
             var _ = stopRequest.thenRun(server::requestStop);
-            server.awaitTermination();
+            awaitTermination(server, directory);
         }
+    }
+
+    /** Only the opening of the stores tells whether a deleted file can be restored, or requires a quarantine. */
+    private static void awaitTermination(NodeServer server, DataDirectory directory) {
+        try {
+            server.awaitTermination();
+        } catch (CompletionException failure) {
+            // Without an identity the disk may be unmounted, and new stores would fill the file system below it.
+            if (!(failure.getCause() instanceof CorruptDataException)
+                    && isMissingFile(failure)
+                    && directory.hasIdentity()) {
+                throw new CompletionException(
+                        new ReopenRequiredException("a file is missing: " + failure.getMessage()));
+            }
+            throw failure;
+        }
+    }
+
+    /** RocksDB reports ENOENT only as text. */
+    private static boolean isMissingFile(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return failure instanceof NoSuchFileException
+                || String.valueOf(failure.getMessage()).contains("No such file or directory")
+                || (cause != null && isMissingFile(cause));
     }
 }

@@ -13,7 +13,12 @@ import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.storage.common.DurableFiles;
 import io.arcstore.storage.log.SharedMemoryFile;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,6 +102,41 @@ class NodeRunnerTest {
         TestNode.waitUntil(() -> node.sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus);
         node.stopNode();
         assertThat(DurableFiles.listFiles(directory, "quarantine-*")).hasSize(1);
+    }
+
+    @Test
+    void storeThatIsDeletedUnderARunningNodeIsQuarantined(@TempDir Path removed) throws Exception {
+        TestNode node = new TestNode(member, directory, List.of());
+        node.getClient().put("users/2", new byte[] {'2'});
+
+        Files.move(directory.resolve("stores/documents"), removed.resolve("documents"));
+        assertThat(node.sendRequest(new ScrubRequest.VerifyFiles())).isInstanceOf(Response.ErrorResponse.class);
+
+        TestNode.waitUntil(() -> node.sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus status
+                && status.epoch() == 0);
+        node.stopNode();
+        assertThat(DurableFiles.listFiles(directory, "quarantine-*")).hasSize(1);
+    }
+
+    @Test
+    void metricsIncludeTheProcessCountersOfTheStatus() throws Exception {
+        Files.createDirectory(directory.resolve("quarantine-1"));
+        TestNode node = new TestNode(member, directory, List.of());
+        URLConnection connection =
+                URI.create("http://" + member.address() + "/metrics").toURL().openConnection(Proxy.NO_PROXY);
+        connection.setRequestProperty("Authorization", "Bearer " + TestNode.TOKEN);
+
+        try (InputStream body = connection.getInputStream()) {
+            assertThat(body)
+                    .asString(StandardCharsets.UTF_8)
+                    .contains(
+                            "\narcstore_quarantine_directories 1.0\n",
+                            "\narcstore_cpu_nanos_total ",
+                            "\narcstore_heap_used_bytes ",
+                            "\narcstore_resident_bytes ");
+        } finally {
+            node.stopNode();
+        }
     }
 
     private void createCluster(TestNode node) {

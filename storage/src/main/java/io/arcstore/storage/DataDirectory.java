@@ -118,6 +118,11 @@ public final class DataDirectory implements AutoCloseable {
         return nodeId;
     }
 
+    /** Returns false if the directory was deleted or unmounted after {@link #open}. */
+    public boolean hasIdentity() {
+        return IdentityFile.existsIn(path);
+    }
+
     public String getDirectoryId() {
         return directoryId;
     }

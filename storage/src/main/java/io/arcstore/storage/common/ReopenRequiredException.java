@@ -1,6 +1,6 @@
 package io.arcstore.storage.common;
 
-/** A store refuses every write until it is opened again, although its files are intact. */
+/** A store cannot continue until it is opened again. */
 public final class ReopenRequiredException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
