@@ -135,7 +135,8 @@ final class ClusterScrub {
                         "node " + nodeId + " has damaged or unverified files, so the other copies must stay; "
                                 + (node.isReachable()
                                         ? "run 'arcstore cluster scrub'"
-                                        : "it is unreachable, so start, replace or remove it first"));
+                                        : "it is unreachable, so first start it, on an empty data directory if its disk is lost,"
+                                                + " or add a node and run 'arcstore node replace'"));
             }
         }
     }

@@ -53,6 +53,15 @@ class ClusterScrubTest {
         assertThat(faultyNodeRequests).isEmpty();
     }
 
+    @Test
+    void refusalSuggestsNoRemovalThatWouldLeaveTooFewNodes() {
+        isFaultyNodeReachable = false;
+
+        assertThatThrownBy(new ClusterScrub(client)::requireReadableFiles)
+                .hasMessageContaining("empty data directory")
+                .hasMessageNotContaining("remove");
+    }
+
     /** A node that has restarted reports its damaged replicas only after a repair pass. */
     @ParameterizedTest
     @ValueSource(classes = {ScrubRequest.VerifyFiles.class, ScrubRequest.RepairDamage.class})

@@ -45,20 +45,21 @@ final class OwnerRepair {
         } while (layout.getChangeCount() != changeCount);
     }
 
-    /** Shrinks the controller's arc to what the remaining members allow, and grows it if {@code canGrow}. */
-    void resizeController(boolean canGrow) {
+    /** Shrinks the controller's arc to what the remaining members allow, and gives it its target size if {@code canRebalance}. */
+    void resizeController(boolean canRebalance) {
         PlannedArc arc = layout.arcs.get(0);
         int nodeCount = layout.getRemainingMembers().size();
         int maxCount = nodeCount >= 5 ? 5 : nodeCount >= 3 ? 3 : 1;
         boolean isLarge = layout.replicationFactor == 5 || nodeCount >= LARGE_CLUSTER_NODE_COUNT;
-        int minCount = Math.min(maxCount, isLarge ? 5 : 3);
+        int targetCount = Math.min(maxCount, isLarge ? 5 : 3);
         List<PlannedNode> owners = new ArrayList<>(Arrays.asList(arc.copyset.owners));
-        if (owners.size() > maxCount) {
+        int keptCount = canRebalance ? targetCount : maxCount;
+        if (owners.size() > keptCount) {
             owners.sort(Comparator.comparing((PlannedNode node) -> node.isEvacuating)
                     .thenComparing(node -> !node.isEligible));
-            layout.setOwners(arc, owners.subList(0, maxCount));
-        } else if (canGrow && owners.size() < minCount && layout.eligibleNodes.size() >= minCount) {
-            while (owners.size() < minCount) {
+            layout.setOwners(arc, owners.subList(0, keptCount));
+        } else if (canRebalance && owners.size() < targetCount && layout.eligibleNodes.size() >= targetCount) {
+            while (owners.size() < targetCount) {
                 Copyset copyset = arc.copyset;
                 owners.add(layout.eligibleNodes.stream()
                         .filter(node -> !copyset.hasOwner(node))
@@ -69,7 +70,7 @@ final class OwnerRepair {
         }
     }
 
-    /** A donor that has not failed keeps its replica until a node that is down can take it, if any other would share a zone or machine. */
+    /** A donor that has not failed keeps its replica until a node that is down or full can take it, if any other would share a zone or machine. */
     private int findMaxConflicts(Copyset copyset, PlannedNode donor) {
         if (donor.isFailed) {
             return Integer.MAX_VALUE;
@@ -77,7 +78,7 @@ final class OwnerRepair {
         return Math.max(
                 copyset.countConflicts(donor, donor),
                 layout.nodes.stream()
-                        .filter(node -> !node.isAvailable && !node.member.isLeaving() && !copyset.hasOwner(node))
+                        .filter(node -> !node.member.isLeaving() && !copyset.hasOwner(node))
                         .mapToInt(node -> copyset.countConflicts(node, donor))
                         .min()
                         .orElse(Integer.MAX_VALUE));

@@ -14,7 +14,6 @@ final class PlannedNode {
     final boolean isEvacuating;
 
     final boolean isFailed;
-    final boolean isAvailable;
     /** Whether the node may gain replicas and leaderships. */
     final boolean isEligible;
     /** The number of arcs shared with each other node, by node index. */
@@ -39,8 +38,7 @@ final class PlannedNode {
         this.machineIndex = machineIndex;
         this.isEvacuating = member.isLeaving() || input.failedNodeIds().contains(member.id());
         this.isFailed = input.failedNodeIds().contains(member.id());
-        this.isAvailable = !isFailed && !input.avoidedNodeIds().contains(member.id());
-        this.isEligible = isAvailable && !member.isLeaving();
+        this.isEligible = !isFailed && !input.avoidedNodeIds().contains(member.id()) && !member.isLeaving();
         this.capacityBytes = input.capacityBytes().getOrDefault(member.id(), Long.MAX_VALUE);
         this.sharedArcCounts = new int[nodeCount];
     }

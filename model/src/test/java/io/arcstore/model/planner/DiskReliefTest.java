@@ -3,6 +3,7 @@ package io.arcstore.model.planner;
 import static io.arcstore.model.planner.ClusterModel.createMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Member;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,21 @@ class DiskReliefTest {
     @BeforeEach
     void balanceCluster() {
         cluster.runUntilStable();
+    }
+
+    @Test
+    void removalWaitsForSpaceInItsZoneInsteadOfMergingZones() {
+        ClusterModel zoned = new ClusterModel(6, 3).fillArcs(2.0 * NODE_BYTES, 0, 0.2, random);
+        zoned.runUntilStable();
+        zoned.capacityBytes.put("n0", (long) (1.5 * NODE_BYTES));
+        zoned.updateMember("n3", 1, true);
+
+        zoned.runUntilStable();
+        assertThat(zoned.countLeastDistinct(Member::zone)).isEqualTo(3);
+
+        zoned.capacityBytes.remove("n0");
+        zoned.runUntilStable();
+        assertThat(zoned.getDataArcs()).noneMatch(arc -> arc.owners().contains("n3"));
     }
 
     @Test

@@ -33,6 +33,18 @@ class ReplicaCountRepairTest {
     }
 
     @Test
+    void loweringFromFiveShrinksTheController() {
+        ClusterModel cluster = createCluster(5, 9, 3);
+        cluster.setReplicationFactor(3);
+        cluster.runUntilStable();
+
+        assertThat(cluster.getOwners(Arc.CONTROLLER_ID))
+                .map(nodeId -> cluster.getTopology().getMember(nodeId).zone())
+                .hasSize(3)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void loweringToOneCopySplitsNoArc() {
         ClusterModel cluster = createCluster(3, 5, 1);
         int arcCount = cluster.getDataArcs().size();
