@@ -134,11 +134,19 @@ public final class RequestedSplit {
             return null;
         }
         String segment = PositionCodec.decodeLastSegment(child);
-        String nextSegment = segment.matches("[0-9]{1,20}")
+        return PositionCodec.encode(
+                coordinate.resolve(computeNextSegment(segment)),
+                topology.getSettings().rootDepths());
+    }
+
+    /** Numbers have at most 20 digits, so the smallest text segment follows the largest number. */
+    private static String computeNextSegment(String segment) {
+        if (segment.matches("9{20}")) {
+            return " ";
+        }
+        return segment.matches("[0-9]{1,20}")
                 ? new BigInteger(segment).add(BigInteger.ONE).toString()
                 : segment + " ";
-        return PositionCodec.encode(
-                coordinate.resolve(nextSegment), topology.getSettings().rootDepths());
     }
 
     private List<Arc> findArcs() {

@@ -66,6 +66,15 @@ class RequestedSplitTest extends Scenario {
                 .isNotNull();
     }
 
+    @Test
+    void stripesAfterTheLargestNumberIncludeTheFirstTextIds() {
+        operator.requestStripeSplit(ROOT + "/" + "9".repeat(20), 2).awaitValue();
+        cluster.awaitHealthy();
+
+        assertThat(IntStream.range(0, 5).anyMatch(_ -> advanceToStripes())).isTrue();
+        assertThat(inspector.getArc(ROOT + "/01ARZ3NDEK").extent().stripe()).isNotNull();
+    }
+
     private boolean advanceToStripes() {
         cluster.runFor(SECOND);
         return operator.callController(new ControllerRequest.SplitRoot(ROOT, new ControllerRequest.Stripes(2)))
