@@ -224,6 +224,14 @@ final class ClusterStartup implements AutoCloseable {
                 .map(Topology::create);
     }
 
+    /** Returns a topology with every epoch that was committed before this call, if the controller answers. */
+    Optional<Topology> findConfirmedTopology() {
+        return client.callController(new ControllerRequest.ConfirmTopology(0), STATUS_TIMEOUT)
+                        instanceof Response.TopologyResult(TopologyDelta whole)
+                ? Optional.of(Topology.create(whole))
+                : Optional.empty();
+    }
+
     ControllerResponse addMembers(List<Member> members, boolean isDryRun) {
         return client.callController(
                         new ControllerRequest.ChangeMembers(new ControllerRequest.AddNodes(null, members), isDryRun),

@@ -6,6 +6,7 @@ import io.arcstore.client.options.ClusterFile;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
 import io.arcstore.model.planner.MemberValidator;
 import io.arcstore.protocol.ControllerResponse;
 import java.io.IOException;
@@ -115,13 +116,20 @@ public final class LocalCluster {
             return false;
         }
         try (ClusterStartup startup = openStartup()) {
-            Polling.waitUntil(
-                    TOPOLOGY_TIMEOUT,
-                    () -> file.nodes().stream().map(processes::findNode).allMatch(Optional::isEmpty)
-                            || startup.findTopology(file.seeds()).isPresent());
-            List<String> removedIds = startup.findTopology(file.seeds())
-                    .map(topology -> topology.getCluster().removedNodeIds())
-                    .orElse(List.of());
+            List<String> removedIds = new ArrayList<>();
+            // Any topology proves a removal, but only the controller's disproves one.
+            Polling.waitUntil(TOPOLOGY_TIMEOUT, () -> {
+                if (file.nodes().stream().map(processes::findNode).allMatch(Optional::isEmpty)) {
+                    return true;
+                }
+                Optional<Topology> confirmed = startup.findConfirmedTopology();
+                removedIds.clear();
+                confirmed
+                        .or(() -> startup.findTopology(file.seeds()))
+                        .ifPresent(topology ->
+                                removedIds.addAll(topology.getCluster().removedNodeIds()));
+                return confirmed.isPresent() || removedIds.stream().anyMatch(processes::hasExited);
+            });
             boolean hasRemovedNode = processes.forgetExited(removedIds);
             forgetNodes(removedIds);
             return hasRemovedNode;
