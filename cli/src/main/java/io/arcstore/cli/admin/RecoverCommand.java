@@ -20,9 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -88,7 +86,7 @@ public final class RecoverCommand extends AdminCommand {
             }
         }
         requireSurvivingMajorities(status.topology(), lostNodeIds);
-        int leaderlessCount = findLeaderlessArcIds(status).size();
+        int leaderlessCount = LeaderWait.findLeaderlessArcIds(status).size();
         List<Long> recreatedArcIds = StatusSummary.findArcsWithoutReplica(status, lostNodeIds).stream()
                 .filter(arcId -> arcId != Arc.CONTROLLER_ID)
                 .toList();
@@ -96,7 +94,7 @@ public final class RecoverCommand extends AdminCommand {
         waitForLatestEpoch(client, status);
         Request.DeclareNodesLost override = new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss, finalizesUpgrade);
         sendOverride(client, reachableNodeIds, override);
-        waitForLeaders(client);
+        new LeaderWait(RECOVERY_TIMEOUT).waitForLeaders(client::getStatus);
         if (override.overridesEvidence()) {
             waitForRecordedOverride(client, status.topology().getCluster().findLastOverride());
         }
@@ -182,20 +180,6 @@ public final class RecoverCommand extends AdminCommand {
         }
     }
 
-    private static void waitForLeaders(ArcstoreClient client) throws InterruptedException {
-        pollStatus(client, status -> {
-            List<Long> arcIds =
-                    StatusSummary.compute(status).stalenessEvidence().isEmpty()
-                            ? findLeaderlessArcIds(status)
-                            : List.of(Arc.CONTROLLER_ID);
-            return arcIds.stream()
-                    .findFirst()
-                    .map(arcId -> arcIds.size() + " arcs, such as arc " + arcId + ", have no leader after "
-                            + RECOVERY_TIMEOUT.toSeconds() + " s; 'arcstore status' says whom they wait for."
-                            + " If they have lost log entries, or if no owner has a copy, add --accept-log-loss");
-        });
-    }
-
     /** Only the record in the topology survives a restart, and makes every arc skip its lost versions. */
     private static void waitForRecordedOverride(ArcstoreClient client, History.@Nullable Recovery previous)
             throws InterruptedException {
@@ -247,17 +231,5 @@ public final class RecoverCommand extends AdminCommand {
 
     private static Stream<Response.NodeStatus> streamStatuses(ClusterStatus status) {
         return status.nodes().stream().map(NodeReport::status).filter(Objects::nonNull);
-    }
-
-    private static List<Long> findLeaderlessArcIds(ClusterStatus status) {
-        Set<Long> ledArcIds = status.nodes().stream()
-                .flatMap(node -> node.getReplicas().stream())
-                .filter(replica -> !replica.liveVoters().isEmpty())
-                .map(replica -> replica.arc().id())
-                .collect(Collectors.toSet());
-        return status.topology().getPlacements().stream()
-                .map(row -> row.arc().id())
-                .filter(arcId -> !ledArcIds.contains(arcId))
-                .toList();
     }
 }
