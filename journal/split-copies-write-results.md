@@ -25,7 +25,7 @@ A result does not record its position, so each child arc needs all of them. Each
 ## Twins
 
 - `ResultEviction` counted the copies too, and so trimmed results early.
-- A snapshot brought its table onto the heap without a budget. It now goes through `ResultMemory`, like a stored one.
+- A snapshot brought its table onto the heap without a budget. It now goes through `ResultAdmission`, like a stored one.
 - A sender kept up to 64 snapshot headers of 11 MB. It now drops each after the first chunk, and limits their sum. This was found by reading and has no test.
 
 ## Tests and cost

@@ -35,3 +35,16 @@ Single runs, with all nodes on three shared cores:
 | Processes | 2g | A complete export | A complete export |
 | All machines | 512m | No controller after 100 s | The controller serves; some arcs do not after 6 minutes |
 | All machines | 2g | Not run | 11,200 leaders after 3 minutes, and rising |
+
+## A reboot of all machines
+
+A real cluster with 14,000 arcs showed two more causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A start took 100 s, because loading the write results of an arc visited those of all earlier arcs. | `ResultAdmission` keeps its totals. The start takes about 15 s. | `ResultSharingTest` |
+| The controller's recovery needs the status of each owner, and allowed 1 s for it. Under load, a status of 14,000 replicas took longer. | The timeout is 1 ms per replica of an average node, and at least 1 s. | `ManyArcsRebootTest` |
+
+**Failed attempt.** With only 16 replicas per tick, there was still no controller after 90 s.
+
+**Cost.** Above 1,000 replicas per node, a silent member delays the controller's recovery for longer.

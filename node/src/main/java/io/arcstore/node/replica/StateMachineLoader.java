@@ -4,14 +4,12 @@ import io.arcstore.model.Arc;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.node.state.DeduplicationTable;
-import io.arcstore.node.state.ResultMemory;
+import io.arcstore.node.state.ResultAdmission;
 import io.arcstore.node.state.Seals;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.storage.api.StoreOperation;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class StateMachineLoader {
     private final NodeContext context;
     private final Map<Long, ArcStateMachine> machines = new LinkedHashMap<>();
-    private final List<DeduplicationTable> loadedTables = new ArrayList<>();
+    private final ResultAdmission resultAdmission = new ResultAdmission(List.of());
     private @Nullable ArcStateMachine loadingMachine;
 
     private StateMachineLoader(NodeContext context) {
@@ -72,13 +70,11 @@ final class StateMachineLoader {
 
     private void finishResults() {
         if (loadingMachine != null) {
-            new ResultMemory(loadedTables)
-                    .admitTable(
-                            loadingMachine.getResults(),
-                            loadingMachine.getState(),
-                            context.options().memory().getWriteResultBytes(),
-                            context.log()::mapTemporaryFile);
-            loadedTables.add(loadingMachine.getResults());
+            resultAdmission.admitTable(
+                    loadingMachine.getResults(),
+                    loadingMachine.getState(),
+                    context.options().memory().getWriteResultBytes(),
+                    context.log()::mapTemporaryFile);
         }
     }
 }

@@ -14,7 +14,7 @@ import io.arcstore.node.snapshot.SnapshotInstaller.Installation;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.DeduplicationTable;
 import io.arcstore.node.state.Integrity;
-import io.arcstore.node.state.ResultMemory;
+import io.arcstore.node.state.ResultAdmission;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
@@ -180,7 +180,7 @@ public final class SnapshotReceiver {
                 new ArrayList<>(replicas.getResultMemory().tables());
         tables.addAll(pendingResultsByArcId.values());
         MemoryBudget memory = context.options().memory();
-        new ResultMemory(tables)
+        new ResultAdmission(tables)
                 .admitTable(
                         machine.getResults(),
                         machine.getState(),

@@ -14,9 +14,11 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 
@@ -94,6 +96,10 @@ final class ResultRing {
     /** Passes each buffer to {@code visitor}, with the number of its results that this ring has not evicted. */
     void visitBuffers(ObjIntConsumer<ResultBuffer> visitor) {
         segments.forEach(segment -> visitor.accept(segment.buffer(), segment.countResultsFrom(firstNumber)));
+    }
+
+    void visitSharedBuffers(Consumer<ResultBuffer> visitor) {
+        listSharedSegments().forEach(segment -> visitor.accept(segment.buffer()));
     }
 
     /** Returns the number of the newest result whose id has the same hash, or {@link #NO_RESULT}. */
@@ -177,10 +183,10 @@ final class ResultRing {
     }
 
     /**
-     * Restores the sharing after the last {@link #loadSection}. Results that one of {@code others} has in a shared segment are
+     * Restores the sharing after the last {@link #loadSection}. Results that one of {@code sharedBuffers} holds are
      * replaced by that, and the remaining ones up to the log index {@code splitIndex} become a new shared segment.
      */
-    void shareSegments(List<ResultRing> others, long splitIndex) {
+    void shareSegments(Collection<ResultBuffer> sharedBuffers, long splitIndex) {
         long splitNumber = firstNumber;
         while (splitNumber < getNextNumber() && getField(splitNumber, INDEX) <= splitIndex) {
             splitNumber++;
@@ -188,10 +194,7 @@ final class ResultRing {
         if (splitNumber == firstNumber) {
             return;
         }
-        List<ResultBuffer> candidates = others.stream()
-                .flatMap(other -> other.listSharedSegments().stream())
-                .map(Segment::buffer)
-                .distinct()
+        List<ResultBuffer> candidates = sharedBuffers.stream()
                 .sorted(Comparator.comparingLong(buffer -> buffer.getLastField(INDEX)))
                 .toList();
         Segment loaded = segments.removeLast();

@@ -32,6 +32,8 @@ public final class HistoryGuard {
     private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** An election that has given up during the poll is repeated within this time. */
+    private static final long STATUS_NANOS_PER_REPLICA = TimeUnit.MILLISECONDS.toNanos(1);
+
     private static final long CLEARANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long OVERRIDE_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -247,7 +249,7 @@ public final class HistoryGuard {
             callback.accept(statuses);
         }
         for (String nodeId : nodeIds) {
-            context.calls().call(nodeId, new Request.GetNodeStatus(), POLL_TIMEOUT_NANOS, response -> {
+            context.calls().call(nodeId, new Request.GetNodeStatus(), computeStatusTimeoutNanos(), response -> {
                 if (response instanceof Response.NodeStatus status) {
                     statuses.put(nodeId, status);
                 }
@@ -257,6 +259,15 @@ public final class HistoryGuard {
                 }
             });
         }
+    }
+
+    /** A status lists every replica of its node, and waits behind the elections of all of them. */
+    private long computeStatusTimeoutNanos() {
+        Topology topology = context.topology().get();
+        long replicasPerNode = (long) topology.getPlacements().size()
+                * topology.getSettings().replicationFactor()
+                / topology.getCluster().members().size();
+        return Math.max(POLL_TIMEOUT_NANOS, replicasPerNode * STATUS_NANOS_PER_REPLICA);
     }
 
     private void finishPoll(Map<String, Response.NodeStatus> statuses, long loggedEpoch) {

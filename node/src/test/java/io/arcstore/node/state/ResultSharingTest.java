@@ -2,9 +2,11 @@ package io.arcstore.node.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.arcstore.model.Arc;
 import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.RequestId;
+import java.lang.management.ManagementFactory;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,12 +78,36 @@ class ResultSharingTest {
         assertThat(second.find(createId(1))).isEqualTo(new Outcome.Applied(1));
     }
 
+    @Test
+    void costOfLoadingATableDoesNotGrowWithTheNumberOfArcs() {
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        DeduplicationTable parent = createTable();
+        addResult(parent, 1);
+        ArcState state = createChildState(/* splitIndex= */ 2);
+        ResultAdmission admission = new ResultAdmission(List.of());
+        List<DeduplicationTable> tables = new ArrayList<>();
+        List<Long> allocatedBytes = new ArrayList<>();
+        for (int arcIndex = 0; arcIndex < 15_000; arcIndex++) {
+            tables.add(copyTable(parent));
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            admission.admitTable(tables.getLast(), state, Long.MAX_VALUE, LongBuffer::allocate);
+            allocatedBytes.add(threads.getCurrentThreadAllocatedBytes() - startBytes);
+        }
+
+        assertThat(new ResultMemory(tables).countKeys()).isOne();
+        assertThat(allocatedBytes.getLast()).isLessThan(4 * allocatedBytes.get(10));
+    }
+
+    private static ArcState createChildState(long splitIndex) {
+        Arc child = Arc.createInitial(1, Arc.CONTROLLER_EXTENT, List.of("n1"))
+                .createChildArc(2, Arc.CONTROLLER_EXTENT, splitIndex, 2);
+        return ArcState.createInitial(child, "cluster");
+    }
+
     private DeduplicationTable loadTable(
             DeduplicationTable source, long splitIndex, List<DeduplicationTable> others, long maxHeapBytes) {
         DeduplicationTable loaded = copyTable(source);
-        Arc arc = Arc.createInitial(1, Arc.CONTROLLER_EXTENT, List.of("n1"))
-                .createChildArc(2, Arc.CONTROLLER_EXTENT, splitIndex, 2);
-        new ResultMemory(others).admitTable(loaded, ArcState.createInitial(arc, "cluster"), maxHeapBytes, longCount -> {
+        new ResultAdmission(others).admitTable(loaded, createChildState(splitIndex), maxHeapBytes, longCount -> {
             spilledLongCount += longCount;
             return LongBuffer.allocate(longCount);
         });
