@@ -4,6 +4,7 @@ import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.DiskSpace;
 import io.arcstore.server.gateway.json.StatusSummary;
 import java.io.Console;
 import java.time.Duration;
@@ -22,6 +23,9 @@ final class BacklogWait {
 
     /** Without a faulty node, a wait tolerates this many stall timeouts. */
     private static final int UNEXPLAINED_STALL_RATIO = 10;
+
+    /** The share of its capacity above which a node may lack room for another replica. */
+    private static final double NEARLY_FULL_SHARE = 0.85;
 
     private static final int MAX_NAMED_FAULTS = 3;
 
@@ -44,9 +48,14 @@ final class BacklogWait {
         this.stallTimeout = stallTimeout;
     }
 
+    Deadline createDeadline() {
+        return timeoutSeconds == null ? Deadline.NONE : Deadline.afterSeconds(timeoutSeconds);
+    }
+
     /** Returns the first status of {@code minEpoch} or later that has no backlog. */
     @SuppressWarnings("SystemConsoleNull") // It returns null again since JDK 25.
-    ClusterStatus waitForEmptyBacklog(Supplier<ClusterStatus> statusSource, long minEpoch) throws InterruptedException {
+    ClusterStatus waitForEmptyBacklog(Supplier<ClusterStatus> statusSource, long minEpoch, Deadline deadline)
+            throws InterruptedException {
         Console console = System.console();
         boolean isTerminal = console != null && console.isTerminal();
         BacklogProgress progress = new BacklogProgress();
@@ -65,7 +74,7 @@ final class BacklogWait {
             Duration maxStall = stallTimeout.multipliedBy(faults.isEmpty() ? UNEXPLAINED_STALL_RATIO : 1);
             boolean isTimedOut = timeoutSeconds == null
                     ? elapsedNanos - lastProgressNanos >= maxStall.toNanos()
-                    : Duration.ofNanos(elapsedNanos).toSeconds() >= timeoutSeconds;
+                    : deadline.isExpired();
             boolean isLast = backlogRecords == 0 || isTimedOut;
             String line =
                     progress.addSample(elapsedNanos, backlogRecords) + (faults.isEmpty() ? "" : " (" + faults + ")");
@@ -89,6 +98,11 @@ final class BacklogWait {
         }
     }
 
+    private static boolean isNearCapacity(NodeReport node) {
+        DiskSpace space = node.status() == null ? null : node.status().diskSpace();
+        return space != null && node.getUsage().byteCount() > NEARLY_FULL_SHARE * (double) space.capacityBytes();
+    }
+
     /** Names the members that cannot receive or send replicas. */
     private static String describeFaults(ClusterStatus status) {
         List<String> faults = new ArrayList<>();
@@ -102,6 +116,8 @@ final class BacklogWait {
                 faults.add(name + " has a full disk");
             } else if (StatusSummary.countDamagedReplicas(node) > 0) {
                 faults.add(name + " has damaged replicas");
+            } else if (isNearCapacity(node)) {
+                faults.add(name + " has a nearly full disk");
             }
         }
         return faults.stream().limit(MAX_NAMED_FAULTS).collect(Collectors.joining(", "))

@@ -15,21 +15,43 @@ final class ControllerCalls {
     /** Covers a failover of the controller, and a dry run that waits for the first reports to the new leader. */
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
+    /** A call at the deadline still gets its answer, which the controller delays for up to 1 s while fences are pending. */
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(2);
+
     private ControllerCalls() {}
 
     /** Returns the response as {@code responseType}, or throws {@link ArcstoreException} for a refusal. */
     static <T extends Response> T call(ArcstoreClient client, ControllerRequest request, Class<T> responseType) {
-        return client.callController(request, TIMEOUT).requireType(responseType);
+        return call(client, request, responseType, Deadline.NONE);
+    }
+
+    static <T extends Response> T call(
+            ArcstoreClient client, ControllerRequest request, Class<T> responseType, Deadline deadline) {
+        return client.callController(request, deadline.clampRemaining(MIN_TIMEOUT, TIMEOUT))
+                .requireType(responseType);
     }
 
     /** Sends a request that relies on the latest epoch, and a new one if another change commits in between. */
     static <T extends Response> T callAtLatestEpoch(
             ArcstoreClient client, LongFunction<ControllerRequest> createRequest, Class<T> responseType) {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        return callAtLatestEpoch(client, createRequest, responseType, Deadline.NONE);
+    }
+
+    static <T extends Response> T callAtLatestEpoch(
+            ArcstoreClient client,
+            LongFunction<ControllerRequest> createRequest,
+            Class<T> responseType,
+            Deadline deadline) {
+        long deadlineNanos = System.nanoTime()
+                + deadline.clampRemaining(MIN_TIMEOUT, TIMEOUT).toNanos();
         while (true) {
             try {
                 return call(
-                        client, createRequest.apply(fetchLatestTopology(client).getEpoch()), responseType);
+                        client,
+                        createRequest.apply(
+                                fetchLatestTopology(client, deadline).getEpoch()),
+                        responseType,
+                        deadline);
             } catch (ArcstoreException failure) {
                 if (failure.getCode() != ErrorCode.CONDITION_FAILED || System.nanoTime() - deadlineNanos >= 0) {
                     throw failure;
@@ -40,9 +62,16 @@ final class ControllerCalls {
 
     /** Returns a topology that includes every epoch committed before this call. */
     static Topology fetchLatestTopology(ArcstoreClient client) {
+        return fetchLatestTopology(client, Deadline.NONE);
+    }
+
+    static Topology fetchLatestTopology(ArcstoreClient client, Deadline deadline) {
         Topology known = client.fetchTopology();
         TopologyDelta delta = call(
-                        client, new ControllerRequest.ConfirmTopology(known.getEpoch()), Response.TopologyResult.class)
+                        client,
+                        new ControllerRequest.ConfirmTopology(known.getEpoch()),
+                        Response.TopologyResult.class,
+                        deadline)
                 .delta();
         return known.canApply(delta) ? known.apply(delta) : known;
     }

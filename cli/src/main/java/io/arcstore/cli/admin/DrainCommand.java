@@ -22,13 +22,15 @@ public final class DrainCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
-        List<String> nodeIds = selection.resolveNodeIds(ControllerCalls.fetchLatestTopology(client));
+        Deadline deadline = fenceWait.createDeadline();
+        List<String> nodeIds = selection.resolveNodeIds(ControllerCalls.fetchLatestTopology(client, deadline));
         FenceProgress first = ControllerCalls.callAtLatestEpoch(
-                client, epoch -> new ControllerRequest.Drain(epoch, nodeIds), FenceProgress.class);
-        FenceProgress progress = fenceWait.waitForFences(client, first, nodeIds);
+                client, epoch -> new ControllerRequest.Drain(epoch, nodeIds), FenceProgress.class, deadline);
+        FenceProgress progress = fenceWait.waitForFences(client, first, nodeIds, deadline);
         printResult(
                 progress,
-                ControllerCalls.call(client, new ControllerRequest.CheckDrain(progress.epoch()), DrainReport.class));
+                ControllerCalls.call(
+                        client, new ControllerRequest.CheckDrain(progress.epoch()), DrainReport.class, deadline));
         return 0;
     }
 

@@ -5,7 +5,6 @@ import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse.FenceProgress;
-import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -19,15 +18,18 @@ final class FenceWait {
             description = "How long to wait for the arcs. The order stays in force afterwards. Default: 60.")
     private int timeoutSeconds = 60;
 
+    Deadline createDeadline() {
+        return Deadline.afterSeconds(timeoutSeconds);
+    }
+
     /**
      * Returns the progress once no fence is pending. Throws if the opposite command overtakes this one.
      *
      * @param drainedNodeIds empty for a resume
      */
-    FenceProgress waitForFences(ArcstoreClient client, FenceProgress first, List<String> drainedNodeIds) {
+    FenceProgress waitForFences(
+            ArcstoreClient client, FenceProgress first, List<String> drainedNodeIds, Deadline deadline) {
         boolean isDrain = !drainedNodeIds.isEmpty();
-        long deadlineNanos =
-                System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
         FenceProgress progress = first;
         while (progress.isInForce(drainedNodeIds)) {
             List<Long> pendingArcIds = progress.pendingArcIds();
@@ -36,7 +38,7 @@ final class FenceWait {
             }
             String pendingText =
                     pendingArcIds.size() + " arcs have not committed the " + (isDrain ? "drain" : "resume");
-            if (System.nanoTime() - deadlineNanos >= 0) {
+            if (deadline.isExpired()) {
                 throw new ArcstoreException(
                         ErrorCode.OUTCOME_UNKNOWN,
                         pendingText + " after " + timeoutSeconds + " s, among them "
@@ -45,7 +47,7 @@ final class FenceWait {
             }
             System.err.println(pendingText + " yet");
             progress = ControllerCalls.call(
-                    client, new ControllerRequest.AwaitFences(progress.epoch()), FenceProgress.class);
+                    client, new ControllerRequest.AwaitFences(progress.epoch()), FenceProgress.class, deadline);
         }
         throw new ArcstoreException(
                 ErrorCode.CONDITION_FAILED,

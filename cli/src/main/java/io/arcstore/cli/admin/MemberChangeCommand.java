@@ -27,23 +27,26 @@ public abstract class MemberChangeCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) throws IOException, InterruptedException {
+        Deadline deadline = backlogWait.createDeadline();
         if (isDryRun) {
             PlanPrinter.printPreview(
                     ControllerCalls.call(
                             client,
                             new ControllerRequest.ChangeMembers(getChange(), true),
-                            ControllerResponse.PlanPreview.class),
+                            ControllerResponse.PlanPreview.class,
+                            deadline),
                     output);
             return 0;
         }
         long epoch = ControllerCalls.callAtLatestEpoch(
                         client,
                         latestEpoch -> new ControllerRequest.ChangeMembers(getChange(), false, latestEpoch),
-                        ControllerResponse.Committed.class)
+                        ControllerResponse.Committed.class,
+                        deadline)
                 .epoch();
         if (!skipsWait) {
             System.err.println("Committed in epoch " + epoch + ". Interrupting this command stops only the wait.");
-            updateClusterFile(backlogWait.waitForEmptyBacklog(client::getStatus, epoch));
+            updateClusterFile(backlogWait.waitForEmptyBacklog(client::getStatus, epoch, deadline));
         }
         output.printResult(
                 json -> json.addLong("epoch", epoch).addBoolean("is_complete", !skipsWait),

@@ -19,14 +19,15 @@ public final class ResumeCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
-        ControllerResponse response =
-                ControllerCalls.callAtLatestEpoch(client, ControllerRequest.Resume::new, ControllerResponse.class);
+        Deadline deadline = fenceWait.createDeadline();
+        ControllerResponse response = ControllerCalls.callAtLatestEpoch(
+                client, ControllerRequest.Resume::new, ControllerResponse.class, deadline);
         if (response instanceof ControllerResponse.ResumeRefused refused) {
             printRefusal(refused.blockers());
             return 1;
         }
         long epoch = fenceWait
-                .waitForFences(client, (FenceProgress) response, List.of())
+                .waitForFences(client, (FenceProgress) response, List.of(), deadline)
                 .epoch();
         output.printResult(
                 json -> json.addLong("epoch", epoch).addBoolean("is_draining", false),

@@ -12,7 +12,6 @@ import io.arcstore.protocol.ControllerResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -40,11 +39,12 @@ public final class SplitCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
+        Deadline deadline = Deadline.afterSeconds(timeoutSeconds);
         Coordinate parsed = Coordinate.parse(coordinate);
         RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
         Coordinate root = rootDepths.getRoot(parsed);
-        awaitSplit(client, new ControllerRequest.SplitRoot(coordinate, layout.toLayout(root.equals(parsed))));
-        Topology topology = ControllerCalls.fetchLatestTopology(client);
+        awaitSplit(client, new ControllerRequest.SplitRoot(coordinate, layout.toLayout(root.equals(parsed))), deadline);
+        Topology topology = ControllerCalls.fetchLatestTopology(client, deadline);
         int arcCount = topology.countArcs(PositionCodec.encode(root, rootDepths));
         output.printResult(
                 json -> json.addLong("epoch", topology.getEpoch())
@@ -55,11 +55,11 @@ public final class SplitCommand extends AdminCommand {
         return 0;
     }
 
-    private void awaitSplit(ArcstoreClient client, ControllerRequest.SplitRoot request) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
-        while (!ControllerCalls.call(client, request, ControllerResponse.SplitProgress.class)
+    private void awaitSplit(ArcstoreClient client, ControllerRequest.SplitRoot request, Deadline deadline)
+            throws InterruptedException {
+        while (!ControllerCalls.call(client, request, ControllerResponse.SplitProgress.class, deadline)
                 .isComplete()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
+            if (deadline.isExpired()) {
                 throw new ArcstoreException(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "the split of " + coordinate + " is incomplete after " + timeoutSeconds

@@ -14,9 +14,10 @@ public final class WaitCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) throws IOException, InterruptedException {
+        Deadline deadline = backlogWait.createDeadline();
         // The reachable nodes may not have the last acknowledged change yet.
-        long minEpoch = ControllerCalls.fetchLatestTopology(client).getEpoch();
-        ClusterStatus status = backlogWait.waitForEmptyBacklog(client::getStatus, minEpoch);
+        long minEpoch = ControllerCalls.fetchLatestTopology(client, deadline).getEpoch();
+        ClusterStatus status = backlogWait.waitForEmptyBacklog(client::getStatus, minEpoch, deadline);
         updateClusterFile(status);
         long epoch = status.getEpoch();
         output.printResult(

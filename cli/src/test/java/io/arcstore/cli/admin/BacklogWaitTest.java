@@ -30,7 +30,7 @@ class BacklogWaitTest {
 
     @Test
     void aWaitWithoutProgressEndsAndNamesTheUnreachableNode() {
-        assertThatThrownBy(() -> backlogWait.waitForEmptyBacklog(() -> createStatus(1, "n1"), 0))
+        assertThatThrownBy(() -> backlogWait.waitForEmptyBacklog(() -> createStatus(1, "n1"), 0, Deadline.NONE))
                 .hasMessageContaining("n1 in zone z1 is unreachable")
                 .hasMessageNotContaining("n2");
     }
@@ -39,8 +39,8 @@ class BacklogWaitTest {
     void aWaitWithProgressContinuesDespiteAnUnreachableNode() throws InterruptedException {
         AtomicLong backlogRecords = new AtomicLong(3);
 
-        ClusterStatus last =
-                backlogWait.waitForEmptyBacklog(() -> createStatus(backlogRecords.decrementAndGet(), "n1"), 0);
+        ClusterStatus last = backlogWait.waitForEmptyBacklog(
+                () -> createStatus(backlogRecords.decrementAndGet(), "n1"), 0, Deadline.NONE);
 
         assertThat(last.getBacklogRecords()).isZero();
     }
