@@ -151,8 +151,8 @@ class PreviousReleaseIT {
         if (runPrevious("--version").requireSuccess().contains("0.2.0")) {
             cluster.run("token", "create", "prometheus", "--role=metrics")
                     .requireFailure(1, "cluster finalize-upgrade");
-            assertThat(countLoggedOutcomesAfterRefusal()).isZero();
         }
+        assertThat(countLoggedOutcomesAfterRefusal()).isPositive();
         cluster.run("cluster", "finalize-upgrade").requireSuccess();
         assertThat(countLoggedOutcomesAfterRefusal()).isPositive();
         cluster.run("token", "create", "prometheus", "--role=metrics").requireSuccess();
@@ -163,13 +163,18 @@ class PreviousReleaseIT {
 
     private long countLoggedOutcomesAfterRefusal() throws IOException {
         try (ArcstoreClient client = cluster.connect()) {
+            long previousCount = sumLoggedOutcomes(client);
             assertThat(catchThrowable(() ->
                             client.batch(List.of(Operation.check("users/absent").ifVersion(1)))))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
-            return client.getStatus().nodes().stream()
-                    .mapToLong(node -> node.getCounters().getOrDefault("logged_outcomes", 0L))
-                    .sum();
+            return sumLoggedOutcomes(client) - previousCount;
         }
+    }
+
+    private static long sumLoggedOutcomes(ArcstoreClient client) {
+        return client.getStatus().nodes().stream()
+                .mapToLong(node -> node.getCounters().getOrDefault("logged_outcomes", 0L))
+                .sum();
     }
 
     private void assertUpgradedNodes(String... expectedIds) throws IOException {
