@@ -34,7 +34,10 @@ public final class HistoryConflicts {
         History rivalHistory = rival.getHistory();
         return history.divergesFrom(rivalHistory)
                 && !history.overrides(rivalHistory)
-                && !isSuperseded(rival, own, Set.copyOf(getController(rival).owners()));
+                && !isSuperseded(
+                        /* own= */ rival,
+                        /* rival= */ own,
+                        Set.copyOf(getController(rival).owners()));
     }
 
     /**
