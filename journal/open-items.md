@@ -35,18 +35,18 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 
 None is confirmed.
 
-- A rewound controller may use arc ids again. An unfinalized cluster with factor 1 that loses its controller may have no way out. `DeclareNodesLost` has no epoch fence.
-- `OwnerCalls` repeats a step after 5 s, so a salvage may fail on a slower disk. A scrub does not compare extents. A backup does not wait for logged outcomes.
-- A write across partitions may prepare after its deadline. A participant that does not answer aborts every batch of its group.
-- A removal may merge zones if the zone's other node lacks space. Dictionary erasure pauses while a node is full.
+- The override of `cluster recover` expires after a minute, while the command can wait longer. A revocation that no reachable node has stored is lost in a recovery.
+- A crash during a rollback copy leaves a partial file. An arc move that takes over a day may start over at each erasure of a dictionary.
+- `restore` does not wait for the writes of a killed predecessor, as `import` does. A write just after a silently dropped connection can time out.
 - A client that trickles bodies may hold a gateway's budget. Decoded requests of 390,000 operations can wait in a node's queue.
-- Reads of a split root got 503 amid restarts and moves on saturated cores.
+- A tentative read that is abandoned after it became an ordinary one may omit its confirming voter from `nodes`.
+- With 14,000 replicas on a node, periodic work takes most of the event loop, and leaderships keep moving under CPU contention.
+- With two slow owners of a root's first partition and many splits, a transaction takes up to 3 s, so a queued batch can time out (2 of 100,000 seeds at 77a4602a).
 
 ## Not tested
 
-- `--accept-loss` seed 651 fails, as the known issue of the coordinator's log. Those runs do not check that the entries before a gap in the log survive.
-- Damage and log loss on the same arc.
-- The removal of `observeTerm` from `ReplicaHistory` alone: no scenario notices it. `SALVAGE_WITHOUT_FREEZING` is caught by its flag, not by its effect.
+- No seeded run combines table damage and log loss; only `DamageAndLogLossTest` does.
+- A finalization beside a paused, leaving node of an earlier release.
 - The DNS cache's lifetime of 1 s, against a real name server.
 - Dictionaries in the simulator; only the fault harness has them.
 - The fleet of 240 nodes, on 0.3.0.

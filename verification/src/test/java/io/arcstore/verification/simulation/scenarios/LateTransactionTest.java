@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Request;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A write across partitions that is logged in time, but prepared after its call has ended, overwrites no later write. */
-class LateTransactionTest extends Scenario {
+class LateTransactionTest extends OutcomeScenario {
     private static final long DEADLINE_MILLIS = 1000;
 
     private final ManualClockChannel channel = new ManualClockChannel();
@@ -53,6 +54,15 @@ class LateTransactionTest extends Scenario {
         assertThat(awaitErrorCode(batch)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
 
         assertLaterPutSurvives(PROFILE);
+    }
+
+    /** Earlier releases have no abort that a retry may repeat. */
+    @Test
+    @ExpectedFailure("the later put")
+    void newLeaderAbortsALateBatchBeforeTheFinalization() {
+        restartOwnersBeforeFinalization();
+
+        newLeaderAbortsABatchWhoseCallHasEnded();
     }
 
     @Test
@@ -105,6 +115,6 @@ class LateTransactionTest extends Scenario {
         healCluster();
         cluster.runFor(5 * SECOND);
 
-        assertThat(client.awaitJson(coordinate)).isEqualTo(NEW_VALUE);
+        assertThat(client.awaitJson(coordinate)).as("the later put").isEqualTo(NEW_VALUE);
     }
 }

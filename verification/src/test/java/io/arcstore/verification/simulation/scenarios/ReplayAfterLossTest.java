@@ -403,6 +403,26 @@ class ReplayAfterLossTest extends OutcomeScenario {
         assertProfileSurvivesSalvage();
     }
 
+    /** A follower cannot tell whether its leader logs outcomes, so reads do not wait for them. */
+    @Test
+    @ExpectedFailure("the read of a write that a salvage could undo")
+    void readWaitsForALoggedOutcomeBeforeTheFinalization() {
+        disableOutcomeLogging();
+        MessageHold outcomes = holdMessages(envelope -> hasEntry(
+                envelope,
+                entry -> entry.command().length > 0
+                        && !Command.listOutcomes(Command.CODEC.decode(entry.command()))
+                                .isEmpty()));
+        write(checkOfLostOrder, Mutation.put(BILLING, NEW_VALUE));
+        awaitHeldMessage(outcomes);
+
+        Reply<Page> read = cluster.createClient().read(List.of(SubringQuery.ofDescendants(ROOT, 1, 100, false)));
+        ErrorCode code = awaitErrorCode(read);
+        outcomes.release();
+
+        assertThat(code).as("the read of a write that a salvage could undo").isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
     private void assertProfileSurvivesSalvage() {
         crashAndDamageOwners();
         finalizeUpgradeOnOwners();

@@ -3,6 +3,7 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -22,6 +23,14 @@ class ThrottledMoveTest extends Scenario {
     @Test
     void moveEndsAlthoughTheWritesDuringItsSnapshotExceedTheRetainedLog() {
         assertMoveEnds(second -> client.put(PROFILE, createValue(second)).awaitValue());
+    }
+
+    @Test
+    @ExpectedFailure("the owners after the timeout")
+    void moveEndsAlthoughTheWritesDuringItsSnapshotExceedTheSpareDiskSpace() {
+        OWNERS.forEach(nodeId -> getDisk(nodeId).setSpareBytes(DOCUMENT_BYTES));
+
+        moveEndsAlthoughTheWritesDuringItsSnapshotExceedTheRetainedLog();
     }
 
     private void assertMoveEnds(IntConsumer actionPerSecond) {
