@@ -17,3 +17,7 @@ A client asks listed seeds too. It chooses a cluster only if that lists every fo
 **Cost.** A new client with several seeds fetches up to five topologies. It waits 1 s if half of its seeds are silent, and fails if one member and one reused address of a member answer.
 
 **Tests.** `ReusedAddressTest.lastNodeOfAReplacedClusterIsRefusedAtItsStart` and `clientsDoNotChooseTheLastNodeOfAReplacedCluster`.
+
+**Still open.** If every seed of the new cluster is down, or silent for 1 s, a new client takes a running node of the old one and keeps that cluster. It gets the same answers from a valid cluster
+with one reachable seed, which it must accept. A required majority of seeds would refuse such clients, also `status` and `cluster recover`; a longer wait only moves the limit. Neither was built.
+`ReusedAddressTest.clientDoesNotChooseTheLastNodeOfAReplacedClusterWhileTheOtherSeedsAreDown` is an expected failure.

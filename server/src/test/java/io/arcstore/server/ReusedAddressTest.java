@@ -10,6 +10,7 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -123,6 +124,17 @@ class ReusedAddressTest {
             assertThatThrownBy(() -> nodes.connectClient(seeds, TOKEN))
                     .hasMessageContainingAll("cluster first", "cluster second");
         }
+    }
+
+    @Test
+    @ExpectedFailure("Expecting code to raise a throwable")
+    void clientDoesNotChooseTheLastNodeOfAReplacedClusterWhileTheOtherSeedsAreDown() throws Exception {
+        List<Member> seeds = replaceClusterExceptFirstNode().subList(0, 3);
+        nodes.stopNode(seeds.get(1));
+        nodes.stopNode(seeds.get(2));
+
+        assertThatThrownBy(() -> nodes.connectClient(seeds, TOKEN))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
     }
 
     @Test
