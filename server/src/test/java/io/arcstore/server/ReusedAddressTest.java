@@ -173,10 +173,12 @@ class ReusedAddressTest {
     private List<Member> replaceClusterExceptFirstNode() throws Exception {
         List<Member> members = TestNodes.createMembers(4);
         nodes.createCluster("first", members, TOKEN);
-        for (Member member : members.subList(1, 4)) {
+        // A running member would take the new nodes for its emptied peers.
+        for (Member member : members) {
             nodes.stopNode(member);
         }
         nodes.createCluster("second", members.subList(1, 4), TOKEN);
+        nodes.startNode("first", members.getFirst(), List.of(), TOKEN).sendRequest(new Request.DescribeNode());
         return members;
     }
 
