@@ -38,6 +38,9 @@ None is confirmed.
 - The override of `cluster recover` expires after a minute, while the command can wait longer. A revocation that no reachable node has stored is lost in a recovery.
 - A crash during a rollback copy leaves a partial file. An arc move that takes over a day may start over at each erasure of a dictionary.
 - `restore` does not wait for the writes of a killed predecessor, as `import` does. A write just after a silently dropped connection can time out.
+- `node remove` on a fork, for most owners of the valid controller, may make those quarantine their stores.
+- Under sustained overload, a split root's batches commit ever more slowly: a group starts with the oldest call, whose expiry aborts it. An unfinished commit stays in the coordinator once its participant has split.
+- The temporary file of a move can hold deleted text for over 10 minutes, and damage to it stops the node. `start-marker` is not created again on a full disk, so the next start may count as a reboot.
 - A client that trickles bodies may hold a gateway's budget. Decoded requests of 390,000 operations can wait in a node's queue.
 - A tentative read that is abandoned after it became an ordinary one may omit its confirming voter from `nodes`.
 - With 14,000 replicas on a node, periodic work takes most of the event loop, and leaderships keep moving under CPU contention.

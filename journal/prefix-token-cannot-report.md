@@ -7,7 +7,7 @@
 **Cause.** `ClientAuthorizer` took a `ReportHistory` only from a cluster-wide `write` token, even if a node had signed it.
 
 **Fix.** Every token that may read may pass on a signed history. The first fix had refused that, because the weakest token could then stop nodes. But a signature proves that a node
-of this cluster was on that history, so the report does only what a meeting of the two nodes would do. The history of a fork does not supersede the valid one, and none from before a
-`cluster recover` supersedes its result, so a replayed signature has no effect either.
+of this cluster was on that history, so the report does only what a meeting of the two nodes would do. The signature of a fork can make the valid history wait, if [nothing proves](forked-histories.md)
+which is which. `cluster recover` ends that for good, because it overrides every history without an override.
 
 **Test.** `HistoryReportTest.signedHistoryIsAcceptedFromATokenWithPrefixes`.
