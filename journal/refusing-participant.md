@@ -18,7 +18,7 @@ vote with the index, because it receives only its own mutations. The index alone
 
 **Twins.** `DATA_DAMAGED` from a participant is attributed in the same way. So is a missing vote.
 
-**Cost.** Each refused batch takes a transaction of its own, as a failed condition does. Groups that start with a delete are shorter.
+**Cost.** A batch that a damaged or unavailable participant refuses takes a transaction of its own, as a failed condition does. Groups that start with a delete are shorter.
 
 **Test.** `RefusingParticipantTest`.
 
@@ -29,6 +29,21 @@ vote with the index, because it receives only its own mutations. The index alone
 **Fix.** With `BeginTransaction.limitsFenceToExtent`, that fence refuses only the writes that address the arc. Its documents and its version still do not change.
 
 **No twin.** A full coordinator arc still refuses such a batch. It stores all the mutations, up to 16 MiB, in its log and its state, so it does need the space.
+
+## One transaction for each refused batch
+
+**Found by** an independent tester, as a regression of the two fixes above.
+
+**Symptom.** During a drain, batches across partitions timed out at a rate that the cluster had committed before, instead of getting `DRAINING`.
+
+**Cause.** A transaction committed a whole group, but refused only one batch. A full participant had the same effect.
+
+**Fix.** `DecideTransaction.refusals` lists every batch of the group that addresses a fenced participant, or adds data to a full one. The coordinator does not
+take the fences from its topology, which can still show a drain after `resume` has returned.
+
+**Cost.** A decision is longer by one error message for each refused batch.
+
+**Test.** `RefusingParticipantTest`.
 
 ## A participant without a majority
 

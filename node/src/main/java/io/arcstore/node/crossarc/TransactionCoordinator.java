@@ -12,6 +12,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
+import io.arcstore.node.write.DiskAdmission;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.Mutation;
@@ -20,6 +21,7 @@ import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.TransactionKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -139,7 +141,7 @@ final class TransactionCoordinator {
 
         private void callParticipants() {
             if (!transaction.isDecided() && countUnexpiredWrites() == 0) {
-                continuePhase(/* isComplete= */ true, () -> proposeDecision(createExpiryVote(0)));
+                continuePhase(/* isComplete= */ true, () -> proposeDecision(createExpiryVote(0), List.of()));
                 return;
             }
             router.learnSplit(machine);
@@ -152,7 +154,8 @@ final class TransactionCoordinator {
                             .noneMatch(participant -> participant.extent().equals(coordinatorExtent))) {
                 continuePhase(
                         !transaction.isDecided() && hasElapsed(PREPARE_TIMEOUT_NANOS),
-                        () -> proposeDecision(createAbortVote("the participants of the root are not known")));
+                        () -> proposeDecision(
+                                createAbortVote("the participants of the root are not known"), List.of()));
                 return;
             }
             List<PartitionRequest> requests = participants.stream()
@@ -206,6 +209,24 @@ final class TransactionCoordinator {
                     vote.lastVersion(), new PrepareResult.Failure(mutationIndex, failure.code(), failure.message()));
         }
 
+        /** Returns every write that the fence or a full disk of {@code extent} refuses, so that none needs a transaction of its own. */
+        private List<Command.WriteRefusal> listRefusals(PrepareResult vote, Extent extent) {
+            PrepareResult.Failure failure = vote.failure();
+            if (failure == null || (failure.code() != ErrorCode.DRAINING && failure.code() != ErrorCode.DISK_FULL)) {
+                return List.of();
+            }
+            List<List<Mutation>> writes = transaction.getMutations();
+            List<List<Mutation>> participantWrites = ParticipantWrites.selectWrites(writes, extent);
+            IntStream writeIndexes = failure.code() == ErrorCode.DRAINING
+                    ? IntStream.range(0, writes.size())
+                            .filter(index -> Transactions.isAddressed(extent, writes.get(index)))
+                    : IntStream.range(0, participantWrites.size())
+                            .filter(index -> DiskAdmission.addsData(participantWrites.get(index)));
+            return writeIndexes
+                    .mapToObj(index -> new Command.WriteRefusal(index, failure))
+                    .toList();
+        }
+
         private PartitionRequest createRequest(Arc participant) {
             Decision decision = transaction.decision();
             if (decision != null) {
@@ -241,17 +262,20 @@ final class TransactionCoordinator {
 
         private void onVotes(List<Extent> extents, List<Response> responses) {
             PrepareResult prepareResult = new PrepareResult(0, null);
+            List<Command.WriteRefusal> refusals = new ArrayList<>();
             boolean isComplete = true;
             long timeoutNanos = EVALUATION_TIMEOUT_NANOS;
             for (int index = 0; index < responses.size(); index++) {
                 Response response = responses.get(index);
                 if (response instanceof Response.PrepareResponse result) {
                     prepareResult = prepareResult.combine(attributeRefusal(result.prepareResult(), extents.get(index)));
+                    refusals.addAll(listRefusals(result.prepareResult(), extents.get(index)));
                 } else if (response instanceof Response.ErrorResponse refusal
                         && (refusal.code() == ErrorCode.DATA_DAMAGED || refusal.code() == ErrorCode.DISK_FULL)) {
                     // A retry brings back neither lost documents nor disk space, so these refusals count as votes.
                     prepareResult =
                             prepareResult.combine(attributeRefusal(createAbortVote(refusal), extents.get(index)));
+                    refusals.addAll(listRefusals(createAbortVote(refusal), extents.get(index)));
                 } else if (response instanceof Response.ErrorResponse errorResponse) {
                     prepareResult =
                             prepareResult.combine(attributeRefusal(createAbortVote(errorResponse), extents.get(index)));
@@ -264,7 +288,7 @@ final class TransactionCoordinator {
                 }
             }
             PrepareResult votes = prepareResult;
-            continuePhase(isComplete || hasElapsed(timeoutNanos), () -> proposeDecision(votes));
+            continuePhase(isComplete || hasElapsed(timeoutNanos), () -> proposeDecision(votes, refusals));
         }
 
         /** A new leader may know only the parent of a prepared participant, so it defers a commit only for an extent that has voted. */
@@ -297,7 +321,7 @@ final class TransactionCoordinator {
             }
         }
 
-        private void proposeDecision(PrepareResult votes) {
+        private void proposeDecision(PrepareResult votes, List<Command.WriteRefusal> refusals) {
             int unexpiredCount = countUnexpiredWrites();
             PrepareResult prepareResult = unexpiredCount < transaction.writes().size()
                     ? votes.combine(createExpiryVote(unexpiredCount))
@@ -310,7 +334,8 @@ final class TransactionCoordinator {
                     context.scheduler().getWallClockMillis(),
                     prepareResult,
                     unexpiredCount == 0 && canAbortWithoutResult(),
-                    RecoveryCommands.isEnabled(context) ? List.copyOf(preparedExtents) : List.of()));
+                    RecoveryCommands.isEnabled(context) ? List.copyOf(preparedExtents) : List.of(),
+                    canAttributeRefusals(context) ? refusals : List.of()));
         }
 
         private PrepareResult createExpiryVote(int writeIndex) {

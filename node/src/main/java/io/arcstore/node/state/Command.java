@@ -111,6 +111,7 @@ public sealed interface Command {
      *
      * @param isRetryable whether a failure is not recorded as a result, so that a retry starts another transaction
      * @param preparedExtents the participants that have voted; empty before the finalization of format version 6
+     * @param refusals the writes that a fenced or full participant refuses, whatever the outcome of the writes before them
      */
     @Tag(26874)
     record DecideTransaction(
@@ -118,8 +119,12 @@ public sealed interface Command {
             long timeMillis,
             PrepareResult prepareResult,
             @OptionalField(1) @Since(6) boolean isRetryable,
-            @OptionalField(2) @Since(6) List<Extent> preparedExtents)
+            @OptionalField(2) @Since(6) List<Extent> preparedExtents,
+            @OptionalField(3) @Since(6) List<WriteRefusal> refusals)
             implements Command {}
+
+    /** The refusal of the write at {@code writeIndex} of a transaction. */
+    record WriteRefusal(int writeIndex, PrepareResult.Failure failure) {}
 
     /** On a participant: applies its part of the committed writes, and discards the rest. */
     @Tag(24508)

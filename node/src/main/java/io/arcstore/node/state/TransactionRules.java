@@ -19,8 +19,10 @@ import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.TransactionId;
 import io.arcstore.protocol.TransactionKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A transaction carries a sequence of writes, which every arc evaluates in order. Those before the first failure on
  * any arc commit. A failure is recorded only for the first write; a later one stays without a result, as do the writes
- * after it, and is proposed again.
+ * after it, and is proposed again, unless it is among the {@link DecideTransaction#refusals}.
  */
 final class TransactionRules {
     private static final int MAX_PREPARED_GROWTH_BYTES = 64 << 10;
@@ -211,6 +213,8 @@ final class TransactionRules {
             applyCommitted(evaluation.effects(), decision, workingSet);
         }
         machine.skipVersionsIfUndecidable(evaluation, prepareResult.lastVersion() + writes.size());
+        Map<Integer, PrepareResult.Failure> refusals = new HashMap<>();
+        decide.refusals().forEach(refusal -> refusals.putIfAbsent(refusal.writeIndex(), refusal.failure()));
         for (int index = 0; index < open.writes().size(); index++) {
             RequestId id = open.writes().get(index).id();
             if (index < decision.committedCount()) {
@@ -219,6 +223,8 @@ final class TransactionRules {
                     && !decide.isRetryable()
                     && (index == 0 || prepareResult.failure().mutationIndex() < 0)) {
                 machine.recordFailure(id, decide.timeMillis(), prepareResult.failure());
+            } else if (refusals.containsKey(index)) {
+                machine.recordFailure(id, decide.timeMillis(), refusals.get(index));
             }
         }
         setCoordinated(new Coordinated(open.id(), open.writes(), decision, decide.preparedExtents()));

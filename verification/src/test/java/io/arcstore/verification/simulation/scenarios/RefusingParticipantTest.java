@@ -77,6 +77,21 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
+    void fencedParticipantRefusesAllItsBatchesOfAGroupInOneTransaction() {
+        operator.awaitDrain(List.of("n5"));
+        addRepair(operator::awaitResume);
+
+        assertRefusalsShareATransaction(ErrorCode.DRAINING);
+    }
+
+    @Test
+    void fullParticipantRefusesAllItsBatchesOfAGroupInOneTransaction() {
+        fillDisk("n5");
+
+        assertRefusalsShareATransaction(ErrorCode.DISK_FULL);
+    }
+
+    @Test
     void partlyCommittedGroupFinishesOnAFencedParticipantAfterARestart() {
         operator.awaitDrain(List.of("n5"));
         addRepair(operator::awaitResume);
@@ -218,6 +233,19 @@ class RefusingParticipantTest extends Scenario {
                         .getTransactions()
                         .unfinishedCommits())
                 .isEmpty();
+    }
+
+    private void assertRefusalsShareATransaction(ErrorCode expectedCode) {
+        long initialCount = getCounter(inspector.findLeader(ARC_ID), "cross_arc_transactions");
+
+        List<ErrorCode> codes = writeAsGroup(IntStream.range(0, 6)
+                .mapToObj(index -> createPuts(createValue(index), ORDERS, index % 2 == 0 ? PROFILE : BILLING))
+                .toList());
+
+        assertThat(codes).containsExactly(expectedCode, null, expectedCode, null, expectedCode, null);
+        assertThat(getCounter(inspector.findLeader(ARC_ID), "cross_arc_transactions") - initialCount)
+                .as("transactions: one that delays the group, one for the refusals and one for the commits")
+                .isEqualTo(3);
     }
 
     private void abortBatchOnUnavailablePartition(int paddingBytes) {
