@@ -90,7 +90,9 @@ public final class DeduplicationTable {
         }
         ErrorCode code = FAILURE_CODES.get((int) (-1 - result));
         String message = switch (code) {
-            case OUTCOME_UNKNOWN -> "a document of this write " + MutationEvaluator.LOST_DOCUMENT_MESSAGE;
+            case OUTCOME_UNKNOWN ->
+                "either the arc lost log entries while this write was in a transaction, or a document of this write "
+                        + MutationEvaluator.LOST_DOCUMENT_MESSAGE;
             case INVALID_REQUEST -> REUSED_KEY_MESSAGE;
             default -> "an earlier attempt of this write was refused with " + code;
         };
