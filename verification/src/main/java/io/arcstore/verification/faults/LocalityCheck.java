@@ -55,8 +55,14 @@ record LocalityCheck(ClusterObserver observer, Workload workload, Findings findi
         } else {
             findings.addViolation(
                     Promise.LOCALITY,
-                    "%s pages of %s with owners %s named the nodes %s, and the request counters rose by %s"
-                            .formatted(pages.size(), root.getCoordinate(), ownerIds, reportedIds, requestCounts));
+                    "%s pages of %s with owners %s named the nodes %s, and the request counters rose by %s; all changes: %s"
+                            .formatted(
+                                    pages.size(),
+                                    root.getCoordinate(),
+                                    ownerIds,
+                                    reportedIds,
+                                    requestCounts,
+                                    subtractCounters(after, before)));
         }
     }
 
@@ -66,6 +72,21 @@ record LocalityCheck(ClusterObserver observer, Workload workload, Findings findi
             workload.getClient().sendRead(root, queries).join().ifPresent(pages::add);
         }
         return pages;
+    }
+
+    /** Returns the nonzero differences of all counters by node, which identify the sender of unexpected requests. */
+    private static Map<String, Long> subtractCounters(ClusterStatus after, ClusterStatus before) {
+        Map<String, Long> differences = new TreeMap<>();
+        for (NodeReport node : after.nodes()) {
+            node.getCounters()
+                    .forEach((name, count) -> differences.put(node.member().id() + " " + name, count));
+        }
+        for (NodeReport node : before.nodes()) {
+            node.getCounters()
+                    .forEach((name, count) -> differences.merge(node.member().id() + " " + name, -count, Long::sum));
+        }
+        differences.values().removeIf(count -> count == 0);
+        return differences;
     }
 
     private static boolean isMeasurable(ClusterStatus status) {
