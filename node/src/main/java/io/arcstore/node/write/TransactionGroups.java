@@ -4,6 +4,7 @@ import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.node.state.WorkingSet;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
@@ -24,7 +25,7 @@ final class TransactionGroups {
     /** Only a single write may be larger. The limit keeps the time for which the partitions are locked short. */
     private static final long MAX_GROUP_BYTES = 1 << 20;
 
-    /** Each participant can get a placeholder for every mutation of the group. */
+    /** Applies if {@link #mayNeedCopies}, since each participant can then get an entry for every mutation of the group. */
     private static final int MAX_GROUP_MUTATIONS = 2048;
 
     private static final int LIMITED_FENCE_FORMAT_VERSION = 6;
@@ -119,18 +120,27 @@ final class TransactionGroups {
         int mutationCount = first.getWrite().mutations().size();
         // A full participant refuses a whole group, and that refusal becomes the result of its first write.
         boolean mayAddData = DiskAdmission.addsData(first.getWrite().mutations());
+        boolean mayNeedCopies = mayNeedCopies(first.getWrite());
         int count = 1;
         for (; count < maxCount; count++) {
             Request.Write write = candidates.get(count).getWrite();
             byteCount += Mutation.countBytes(write.mutations());
             mutationCount += write.mutations().size();
+            mayNeedCopies = mayNeedCopies || mayNeedCopies(write);
             if (byteCount > MAX_GROUP_BYTES
-                    || mutationCount > MAX_GROUP_MUTATIONS
+                    || (mayNeedCopies && mutationCount > MAX_GROUP_MUTATIONS)
                     || (!mayAddData && DiskAdmission.addsData(write.mutations()))
                     || !write.root().equals(first.getWrite().root())) {
                 break;
             }
         }
         return count;
+    }
+
+    /** Returns whether participants can get placeholders or subtree deletes for positions outside their extents. */
+    private static boolean mayNeedCopies(Request.Write write) {
+        return write.mutations().stream()
+                .anyMatch(mutation ->
+                        WorkingSet.readsDocument(mutation) || mutation.kind() == Mutation.Kind.DELETE_SUBTREE);
     }
 }

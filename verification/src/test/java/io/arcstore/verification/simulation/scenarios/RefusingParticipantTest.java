@@ -92,6 +92,19 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
+    void largeBatchesWithoutConditionsShareATransaction() {
+        List<Mutation> batch = IntStream.range(0, 800)
+                .mapToObj(index -> Mutation.delete(index == 0 ? BILLING : ORDERS))
+                .toList();
+        long initialCount = countTransactions();
+
+        assertThat(writeAsGroup(List.of(batch, batch, batch))).containsOnlyNulls();
+        assertThat(countTransactions() - initialCount)
+                .as("transactions: one that delays the group, and the group")
+                .isEqualTo(2);
+    }
+
+    @Test
     void partlyCommittedGroupFinishesOnAFencedParticipantAfterARestart() {
         operator.awaitDrain(List.of("n5"));
         addRepair(operator::awaitResume);
@@ -236,14 +249,14 @@ class RefusingParticipantTest extends Scenario {
     }
 
     private void assertRefusalsShareATransaction(ErrorCode expectedCode) {
-        long initialCount = getCounter(inspector.findLeader(ARC_ID), "cross_arc_transactions");
+        long initialCount = countTransactions();
 
         List<ErrorCode> codes = writeAsGroup(IntStream.range(0, 6)
                 .mapToObj(index -> createPuts(createValue(index), ORDERS, index % 2 == 0 ? PROFILE : BILLING))
                 .toList());
 
         assertThat(codes).containsExactly(expectedCode, null, expectedCode, null, expectedCode, null);
-        assertThat(getCounter(inspector.findLeader(ARC_ID), "cross_arc_transactions") - initialCount)
+        assertThat(countTransactions() - initialCount)
                 .as("transactions: one that delays the group, one for the refusals and one for the commits")
                 .isEqualTo(3);
     }
@@ -256,6 +269,10 @@ class RefusingParticipantTest extends Scenario {
         assertThat(awaitErrorCode(client.write(createPuts(NEW_VALUE, BILLING, ORDERS, PROFILE))))
                 .isEqualTo(ErrorCode.UNAVAILABLE);
         client.setPadding(() -> 0);
+    }
+
+    private long countTransactions() {
+        return getCounter(inspector.findLeader(ARC_ID), "cross_arc_transactions");
     }
 
     private void fillDisk(String nodeId) {
