@@ -48,6 +48,10 @@ class LateTransactionTest extends OutcomeScenario {
 
     @Test
     void newLeaderAbortsABatchWhoseCallHasEnded() {
+        assertNewLeaderAbortsLateBatch();
+    }
+
+    private void assertNewLeaderAbortsLateBatch() {
         client.setTimeout(5 * SECOND);
         Reply<Long> batch = startBatch();
         OWNERS.forEach(nodeId -> cluster.getNode(nodeId).kill());
@@ -62,7 +66,7 @@ class LateTransactionTest extends OutcomeScenario {
     void newLeaderAbortsALateBatchBeforeTheFinalization() {
         restartOwnersBeforeFinalization();
 
-        newLeaderAbortsABatchWhoseCallHasEnded();
+        assertNewLeaderAbortsLateBatch();
     }
 
     @Test

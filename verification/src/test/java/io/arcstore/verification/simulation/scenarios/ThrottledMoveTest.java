@@ -30,7 +30,7 @@ class ThrottledMoveTest extends Scenario {
     void moveEndsAlthoughTheWritesDuringItsSnapshotExceedTheSpareDiskSpace() {
         OWNERS.forEach(nodeId -> getDisk(nodeId).setSpareBytes(DOCUMENT_BYTES));
 
-        moveEndsAlthoughTheWritesDuringItsSnapshotExceedTheRetainedLog();
+        assertMoveEnds(second -> client.put(PROFILE, createValue(second)).awaitValue());
     }
 
     private void assertMoveEnds(IntConsumer actionPerSecond) {
