@@ -18,8 +18,10 @@ import java.util.regex.Pattern;
 /** Reads PEM files. Unlike Netty's parser, it refuses a file that ends within a certificate. */
 public final class PemCertificates {
     private static final String BEGIN_LINE = "-----BEGIN CERTIFICATE-----";
+    // A line start or the end of the previous block, then an optional UTF-8 byte order mark and indentation.
+    private static final String BLOCK_START = "(?:(?<![^\\r\\n])|\\G-*)(?:\\xEF\\xBB\\xBF)?[ \\t]*";
     private static final Pattern PEM_CERTIFICATE =
-            Pattern.compile("-+BEGIN [A-Z0-9 ]*CERTIFICATE-+([^-]*)(-+END [A-Z0-9 ]*CERTIFICATE-)?");
+            Pattern.compile(BLOCK_START + "-+BEGIN [A-Z0-9 ]*CERTIFICATE-+([^-]*)(-+END [A-Z0-9 ]*CERTIFICATE-)?");
 
     private PemCertificates() {}
 
