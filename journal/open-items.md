@@ -31,6 +31,22 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 - An arc whose every owner is damaged beyond parity waits for an operator.
 - `SteadyDeletesIT` once lost its topology after a clean stop ([compressed-values.md](compressed-values.md#open)). The probable cause was fixed in 02fe131: a manifest that grew while it was copied was "restored" at the wrong offsets.
 
+## Confirmed without a test
+
+Independent testers repeated these on real processes, except for the last, which `MaximumLoadIT` found.
+
+| Bug | Cause |
+|---|---|
+| A fork from a cold copy that has moved its controller ignores a client's report. | `HistoryConflicts.isDisputedByReport` trusts a later move at equal recovery epochs. |
+| A fork's node that was down while the others quarantined never yields, and the valid cluster waits for it. | `isSuperseded` needs a majority of witnesses, which have left. |
+| One start of a removed node with an earlier override stops the cluster. | `isDisputed` |
+| A gateway that has used a fork stops the valid cluster, and needs a restart. So does one that saw an override under a fast clock, after a second override. | `isDisputedByReport`; it compares epochs that come from the wall clock. |
+| A node with 427 MiB under a quota of 900 MiB refuses all puts after the upgrade. | Its ballast exhausts the quota, and `DataDisk.probeHiddenLimits` stays full until all of it fits. |
+| Restarts exhaust the inode ballast. | `releaseForCompaction` leaves 48, a restart takes 6, and `releaseForWrite` stops at 24. |
+| Several shallow subrings of a written split root time out. | `PartitionReader.getSkipTimeoutNanos` applies to each request, so an attempt outlasts the commit pause. |
+| Each reopening of the stores retains the old `NodeServer`. | `stopRequest.thenRun` in `NodeRunner` |
+| The read counters of a non-owner rise while the harness has no other call in flight. | Unknown. It showed twice on a loaded machine, on a root that is not the giant one. |
+
 ## Leads
 
 None is confirmed.
