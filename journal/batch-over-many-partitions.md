@@ -11,4 +11,4 @@ No format changes. Sending no placeholders and translating the index in the coor
 **A second cause.** The batch then got `UNAVAILABLE`, while the nodes stalled for seconds. `Position.compareTo` was a loop over words, which is slow without the optimizing compiler that small nodes lack.
 With `Arrays.compareUnsigned` the batch takes 0.3 to 0.7 s, on three nodes that share three cores.
 
-**Tests.** `TransactionGroupTest.preparesDoNotGrowWithPartitionsTimesCoordinates` and `groupHasABoundedNumberOfMutations`. Nodes that 0.3.0 had lost this way started on the fixed build and passed a scrub.
+**Tests.** `TransactionGroupTest.preparesDoNotGrowWithPartitionsTimesCoordinates`, `groupWithCopiesHasABoundedNumberOfMutations` and `participantsOfUnconditionalPutsGetOnlyTheirOwnMutations`. Nodes that 0.3.0 had lost this way started on the fixed build and passed a scrub.

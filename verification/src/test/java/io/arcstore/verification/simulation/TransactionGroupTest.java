@@ -135,13 +135,17 @@ class TransactionGroupTest {
         assertThat(prepareBytes.values()).hasSizeGreaterThanOrEqualTo(16).allMatch(byteCount -> byteCount < 150_000);
     }
 
-    @Test
-    void groupHasABoundedNumberOfMutations() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupWithCopiesHasABoundedNumberOfMutations(boolean isRecursiveDelete) {
         SimulatedCluster cluster = startSplitCluster(1);
         SimulatedClient client = cluster.createClient();
         List<Command> commands = recordCommands(cluster);
+        Mutation lastMutation = isRecursiveDelete
+                ? Mutation.deleteRecursive(SELLER + "/orders")
+                : Mutation.delete(SELLER + "/orders/missing").withIfAbsent();
         List<Mutation> batch = IntStream.range(0, 500)
-                .mapToObj(TransactionGroupTest::createOrder)
+                .mapToObj(id -> id < 499 ? createOrder(id) : lastMutation)
                 .toList();
 
         IntStream.range(0, 12).mapToObj(_ -> client.write(batch)).toList().forEach(Reply::awaitValue);
@@ -152,6 +156,26 @@ class TransactionGroupTest {
                                 : 0)
                         .max())
                 .hasValue(4);
+    }
+
+    @Test
+    void participantsOfUnconditionalPutsGetOnlyTheirOwnMutations() {
+        SimulatedCluster cluster = startSplitCluster(1);
+        SimulatedClient client = cluster.createClient();
+        List<Command> commands = recordCommands(cluster);
+        List<Mutation> batch = IntStream.range(0, 500)
+                .mapToObj(TransactionGroupTest::createOrder)
+                .toList();
+
+        IntStream.range(0, 12).mapToObj(_ -> client.write(batch)).toList().forEach(Reply::awaitValue);
+
+        assertThat(commands.stream()
+                        .filter(Command.PrepareTransaction.class::isInstance)
+                        .map(Command.PrepareTransaction.class::cast))
+                .isNotEmpty()
+                .allMatch(prepare -> prepare.writes().stream()
+                        .flatMap(List::stream)
+                        .allMatch(mutation -> prepare.extent().contains(mutation.position())));
     }
 
     @Test
