@@ -11,3 +11,9 @@ The refill pauses until no compaction runs and none has failed for 3 s. A full d
 On a large disk the ballast holds about 400 inodes.
 
 **Test.** `FullManifestTest.compactionGetsInodesFromTheBallast`.
+
+## Open: restarts use up the remaining inodes
+
+An independent tester let another program take the inodes that a node had released for a compaction. Each restart then added tables, which took about 6 of the remaining 48.
+In three of four runs the sixth or seventh start never served. At 24 inodes, the refill takes back what the start has released, and a blocked flush gets none of those.
+Keeping more from compactions would only delay that. `FullManifestTest.firstFlushOfAStartGetsTheLastInodesOfTheBallast` is an expected failure.

@@ -13,14 +13,18 @@ An independent tester **found** the first case, and a review reported the others
 
 **Not a bug.** One full owner refuses every put of its arc, also a shrinking one. Each put takes space in the log and in a new table until a compaction, and each owner must store it. An independent tester confirmed that.
 
-## Deletes freed nothing under a quota
+## Open: deletes free nothing under a quota
 
-A review of the documented limits found this. The ballast held the temporary space only below 16 GiB of spare bytes, and a quota does not show there. Now it always does, and a compaction that fails at a quota gets it.
-`DataDiskTest.compactionGetsItsTemporarySpaceUnderAQuota` shows that.
+A review of the documented limits found this. The ballast holds the temporary space only below 16 GiB of spare bytes, and a quota does not show there.
+We filled a btrfs quota of 900 MiB and deleted a third of the documents. No put succeeded in 100 s. `DataDiskTest.compactionGetsItsTemporarySpaceUnderAQuota` is an expected failure.
 
-We filled a btrfs quota of 900 MiB and deleted a third of the documents. Before, no put succeeded in 100 s. After, they resumed within 7 s. One run each.
+**Failed attempt.** The ballast held the temporary space on every disk, a compaction that failed at a quota got it, and the node stayed full until the whole ballast fitted again.
+Puts resumed within 7 s of the deletes, but that node was full at 423 MiB of tables instead of 812 MiB.
+An independent tester then upgraded a node of 0.3.0 with 427 MiB under that quota. Its own ballast exhausted the quota, and every put got `DISK_FULL` from then on. At 393 MiB the state alternated.
 
-**Cost.** The ballast is as large as the tables, up to 5.2 GiB, on every disk. That node was full at 423 MiB of tables instead of 812 MiB.
+We reverted the attempt, so the bytes of the ballast and the quota probe are those of 0.3.0. `DataDiskTest.ballastDoesNotGrowWithTheTablesWhileFreeSpaceIsAmple` fails with the larger ballast.
+
+**Not tried.** A best-effort ballast. Its allocation can still leave too little of the quota for the next write, and a refused write of the manifest reopens the stores.
 
 ## What no fix can free
 

@@ -67,7 +67,7 @@ public final class DataDisk implements AutoCloseable {
     private int compactionTableCount;
     private boolean isCompactionRunning;
 
-    /** Whether a compaction uses the ballast at a hidden limit, so that neither a probe nor a refill may take it. */
+    /** Whether a compaction uses the inodes of the ballast, so that no refill may take them. */
     private boolean isReleasedForCompaction;
 
     /** The value of {@code compactionTableCount} for which the inode ballast is complete, or -1. */
@@ -203,16 +203,10 @@ public final class DataDisk implements AutoCloseable {
         isCompactionRunning = isRunning;
     }
 
-    /** Releases inodes or temporary space if a compaction has failed at a limit that the free space does not show. */
+    /** Releases inodes for a compaction that has failed, if few are free. */
     public synchronized void releaseForCompaction() {
         try {
-            boolean lacksInodes = inodeBallast.releaseForCompaction();
-            boolean isAtQuota = isQuotaReached(measureBudget(lastFootprint), 0);
-            if (isAtQuota) {
-                isQuotaSuspected = true;
-                releaseTemporarySpace();
-            }
-            if (lacksInodes || isAtQuota) {
+            if (inodeBallast.releaseForCompaction()) {
                 reservedTableCount = -1;
                 isAtHiddenLimit = true;
                 isReleasedForCompaction = true;
@@ -271,19 +265,14 @@ public final class DataDisk implements AutoCloseable {
             return;
         }
         nextLimitProbeNanos = System.nanoTime() + LIMIT_PROBE_INTERVAL.toNanos();
-        if (isQuotaSuspected) {
-            isQuotaSuspected = isQuotaReached(budget, budget.getMaxBallastBytes() - budget.ballastBytes());
-        }
+        long probeBytes = DiskBudget.MIN_BALLAST_BYTES + budget.getStepBytes();
+        isQuotaSuspected = isQuotaSuspected
+                && budget.freeBytes() > 2 * probeBytes
+                && !BallastFile.canAllocate(directory, probeBytes);
         if (reservedTableCount < compactionTableCount && inodeBallast.tryFill(compactionTableCount)) {
             reservedTableCount = compactionTableCount;
         }
         isAtHiddenLimit = isQuotaSuspected || reservedTableCount < compactionTableCount;
-    }
-
-    /** Returns whether an allocation of a margin and {@code missingBallastBytes} fails although the free space suffices. */
-    private boolean isQuotaReached(DiskBudget budget, long missingBallastBytes) throws IOException {
-        long probeBytes = DiskBudget.MIN_BALLAST_BYTES + budget.getStepBytes() + missingBallastBytes;
-        return probeBytes > 0 && budget.freeBytes() > 2 * probeBytes && !BallastFile.canAllocate(directory, probeBytes);
     }
 
     private void resizeBallast(DiskBudget budget) throws IOException {

@@ -18,7 +18,7 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
     /** No program writes this much between two measurements. */
     private static final long AMPLE_BYTES = 16L << 30;
 
-    /** Returns whether the disk is so far from full that no other program fills it between two measurements. */
+    /** Returns whether the disk is so far from full that the temporary space needs no protection yet. */
     private boolean hasAmpleSpace() {
         return getCurrentSpareBytes() > AMPLE_BYTES;
     }
@@ -53,12 +53,9 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
         long targetBytes = footprint.isBusy()
                 ? Math.max(unusedBytes - getStepBytes(), retainedBytes)
                 : Math.max(unusedBytes - getHeadroomBytes(), ballastBytes);
-        return Math.min(targetBytes, getMaxBallastBytes());
-    }
-
-    /** Includes the temporary space on any disk, because a quota can be reached at any free space. */
-    long getMaxBallastBytes() {
-        return MIN_BALLAST_BYTES + footprint.getTemporaryBytes() + (hasAmpleSpace() ? 0 : getStepBytes());
+        return Math.min(
+                targetBytes,
+                MIN_BALLAST_BYTES + (hasAmpleSpace() ? 0 : footprint.getTemporaryBytes() + getStepBytes()));
     }
 
     /** Returns the time until the next measurement, in which a compaction must not use up the free space. */

@@ -9,6 +9,8 @@ import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.common.DurableFiles;
 import io.arcstore.storage.space.BallastFile;
+import io.arcstore.storage.space.DataDisk;
+import io.arcstore.storage.space.StoreFootprint;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -102,6 +104,36 @@ class FullManifestTest {
             }
             DurableFiles.deleteDirectory(directory.resolve("fillers"));
             assertThat(failure).as("the compaction without a free inode").isNull();
+        }
+    }
+
+    /** Earlier restarts have left 24 inodes in the ballast, which are those for a start. */
+    @Test
+    @Timeout(120)
+    @ExpectedFailure("(?s)the first flush of a start.*No space left")
+    void firstFlushOfAStartGetsTheLastInodesOfTheBallast() throws Exception {
+        try (TmpfsMount mount = TmpfsMount.mount(directory, 32)) {
+            mount.limitInodes(100);
+            Files.createFile(directory.resolve("ballast"));
+            Path inodeDirectory = Files.createDirectory(directory.resolve("ballast-inodes"));
+            createEmptyFiles(inodeDirectory, 24);
+            assertThatIOException().isThrownBy(() -> createEmptyFiles(directory, 100));
+            try (DataDisk disk = DataDisk.open(directory)) {
+                disk.setStorePoller(() -> StoreFootprint.EMPTY);
+                disk.setStorePoller(null);
+
+                disk.releaseForFlush();
+
+                assertThat(catchThrowable(() -> Files.createFile(directory.resolve("table"))))
+                        .as("the first flush of a start")
+                        .isNull();
+            }
+        }
+    }
+
+    private static void createEmptyFiles(Path parentDirectory, int fileCount) throws IOException {
+        for (int index = 0; index < fileCount; index++) {
+            Files.createFile(parentDirectory.resolve("empty" + index));
         }
     }
 

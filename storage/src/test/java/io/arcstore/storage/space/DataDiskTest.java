@@ -3,6 +3,7 @@ package io.arcstore.storage.space;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.model.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -63,20 +64,34 @@ class DataDiskTest {
         }
     }
 
+    /** A larger ballast can exhaust a quota that the free space does not show. */
+    @Test
+    void ballastDoesNotGrowWithTheTablesWhileFreeSpaceIsAmple() {
+        StoreFootprint footprint = new StoreFootprint(427 << 20, 1, 0, 2L << 30, 0, 0, false);
+        DiskBudget budget = new DiskBudget(40L << 30, 39L << 30, DiskBudget.MIN_BALLAST_BYTES, footprint);
+
+        assertThat(budget.getTargetBallastBytes(0)).isEqualTo(DiskBudget.MIN_BALLAST_BYTES);
+    }
+
     /** The probe fails as under a quota, although the free space is ample. */
     @Test
+    @ExpectedFailure("the ballast (before|after) a compaction fails at a quota")
     void compactionGetsItsTemporarySpaceUnderAQuota() throws IOException {
         BallastFile ballast = new BallastFile(directory.resolve(BallastFile.NAME));
         try (DataDisk disk = DataDisk.open(directory)) {
             disk.setCompactionState(0, true);
             disk.setStorePoller(() -> new StoreFootprint(20 << 20, 1, 0, 20 << 20, 0, 0, false));
-            assertThat(ballast.getByteCount()).isGreaterThanOrEqualTo(DiskBudget.MIN_BALLAST_BYTES + (20 << 20));
+            assertThat(ballast.getByteCount())
+                    .as("the ballast before a compaction fails at a quota")
+                    .isGreaterThanOrEqualTo(DiskBudget.MIN_BALLAST_BYTES + (20 << 20));
             Files.createSymbolicLink(directory.resolve("ballast.tmp"), Path.of("/dev/full"));
 
             disk.releaseForCompaction();
             disk.applyBudget();
 
-            assertThat(ballast.getByteCount()).isEqualTo(DiskBudget.MIN_BALLAST_BYTES);
+            assertThat(ballast.getByteCount())
+                    .as("the ballast after a compaction fails at a quota")
+                    .isEqualTo(DiskBudget.MIN_BALLAST_BYTES);
             assertThat(disk.getSpace().isFull()).isTrue();
         }
     }
