@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Proposes the cross-arc writes that wait on a coordinator arc as one transaction, oldest first. A root runs one transaction
@@ -35,7 +36,7 @@ final class TransactionGroups {
     private final TransactionService transactions;
     private final Map<ArcReplica, Group> groups = new HashMap<>();
 
-    /** A write that is ready to be proposed. Exactly one of its two callbacks runs. */
+    /** A write that is ready to be proposed. Exactly one of its callbacks runs. */
     interface Candidate {
         Request.Write getWrite();
 
@@ -49,6 +50,9 @@ final class TransactionGroups {
 
         /** The write was not proposed. */
         void onPostponed();
+
+        /** The write was never proposed, and is refused. */
+        void onOverloaded();
     }
 
     private static final class Group {
@@ -86,7 +90,11 @@ final class TransactionGroups {
         long nowNanos = scheduler.getNanos();
         candidates.sort(
                 Comparator.comparingLong(candidate -> candidate.getArrival().getCallStartNanos() - nowNanos));
-        List<Candidate> members = candidates.subList(0, replica.getRaft().canPropose() ? countMembers(candidates) : 0);
+        if (countMembers(candidates) < candidates.size()) {
+            refuseLateCandidates(candidates, nowNanos);
+        }
+        boolean canPropose = !candidates.isEmpty() && replica.getRaft().canPropose();
+        List<Candidate> members = candidates.subList(0, canPropose ? countMembers(candidates) : 0);
         if (members.isEmpty()) {
             groups.remove(replica);
         } else {
@@ -109,6 +117,18 @@ final class TransactionGroups {
             });
         }
         candidates.subList(members.size(), candidates.size()).forEach(Candidate::onPostponed);
+    }
+
+    /**
+     * Removes and refuses the writes whose callers prefer a refusal by now. In a growing queue, each group would otherwise start
+     * with a write that expires before the decision, which aborts the whole group.
+     */
+    private static void refuseLateCandidates(List<Candidate> candidates, long nowNanos) {
+        Predicate<Candidate> isLate = candidate ->
+                candidate.getProposalCount() == 0 && candidate.getArrival().hasExceededClientMaxWait(nowNanos);
+        List<Candidate> lateCandidates = candidates.stream().filter(isLate).toList();
+        candidates.removeIf(isLate);
+        lateCandidates.forEach(Candidate::onOverloaded);
     }
 
     /** A group ends at its first failed write, so groups shrink while their writes have to be proposed repeatedly. */

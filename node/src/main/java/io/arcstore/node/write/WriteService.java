@@ -313,6 +313,14 @@ public final class WriteService {
             awaitAdmission();
         }
 
+        @Override
+        public void onOverloaded() {
+            context.counters().increment(Counter.OVERLOAD_REFUSALS);
+            refuse(
+                    ErrorCode.OVERLOADED,
+                    "arc " + write.arcId() + " has more writes across partitions than it can commit in time");
+        }
+
         private void awaitAdmission() {
             if (context.getNanos() - deadlineNanos >= 0) {
                 refuse(
