@@ -158,6 +158,32 @@ class TransactionGroupTest {
                 .hasValue(4);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 9})
+    void onePatchAtAnyIndexBoundsTheMutationsOfItsGroup(int patchingWriteIndex) {
+        SimulatedCluster cluster = startSplitCluster(1);
+        SimulatedClient client = cluster.createClient();
+        List<Command> commands = recordCommands(cluster);
+
+        IntStream.range(0, 12)
+                .mapToObj(writeIndex -> client.write(IntStream.range(0, 500)
+                        .mapToObj(id -> id == 0 && writeIndex == patchingWriteIndex
+                                ? Mutation.patch(SUMMARY, "{}")
+                                : createOrder(id))
+                        .toList()))
+                .toList()
+                .forEach(Reply::awaitValue);
+
+        assertThat(commands.stream()
+                        .filter(Command.BeginTransaction.class::isInstance)
+                        .map(command -> ((Command.BeginTransaction) command).writes())
+                        .filter(writes -> writes.stream()
+                                .anyMatch(write -> write.mutations().getFirst().kind() == Kind.PATCH))
+                        .map(List::size))
+                .isNotEmpty()
+                .allMatch(writeCount -> writeCount <= 4);
+    }
+
     @Test
     void participantsOfUnconditionalPutsGetOnlyTheirOwnMutations() {
         SimulatedCluster cluster = startSplitCluster(1);
