@@ -14,17 +14,19 @@ import org.junit.jupiter.api.Test;
 
 /** Captures two arcs whose versions advance whenever their commits are not paused. BackupCaptureTest covers the part of the node. */
 class DistantCaptureTest {
+    private static final long DELEGATED_VERSION = 1000;
+
     @Test
     void nearClientCapturesAWrittenSplitRoot() {
-        verifyCapture(80);
+        assertThat(captureVersions(80)).hasSize(2).doesNotContain(DELEGATED_VERSION);
     }
 
     @Test
     void distantClientCapturesAWrittenSplitRoot() {
-        verifyCapture(300);
+        assertThat(captureVersions(300)).containsExactly(DELEGATED_VERSION, DELEGATED_VERSION);
     }
 
-    private static void verifyCapture(int roundTripMillis) {
+    private static List<Long> captureVersions(int roundTripMillis) {
         RouterFixture fixture = new RouterFixture();
         List<Arc> arcs = RouterFixture.splitArc("sellers/1/orders/5", 5);
         Map<Long, Long> versions = new HashMap<>();
@@ -33,9 +35,10 @@ class DistantCaptureTest {
             if (!sent.node().equals("n1")) {
                 return;
             }
-            if (sent.request() instanceof BackupRequest.CaptureInterval) {
+            if (sent.request() instanceof BackupRequest.CaptureInterval delegated) {
+                assertThat(delegated.interval()).isEqualTo(Interval.ALL);
                 Response result = new Response.CaptureResult(arcs.stream()
-                        .map(arc -> new Response.CaptureResult.Snapshot(arc, 1, versions.get(arc.id()), "n1"))
+                        .map(arc -> new Response.CaptureResult.Snapshot(arc, 1, DELEGATED_VERSION, "n1"))
                         .toList());
                 fixture.schedule(
                         TimeUnit.MILLISECONDS.toNanos(roundTripMillis), () -> fixture.sendResponse(sent, result));
@@ -57,6 +60,6 @@ class DistantCaptureTest {
         fixture.router.captureInterval(
                 Interval.ALL, true, 0, RouterFixture.TIMEOUT_NANOS, capture.results()::add, capture.failures()::add);
         fixture.advanceMillis(30_000);
-        assertThat(capture.getResult()).hasSize(2);
+        return capture.getResult().stream().map(CapturedArc::lastVersion).toList();
     }
 }

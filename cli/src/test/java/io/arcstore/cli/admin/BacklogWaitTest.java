@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
+import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ClusterState;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.Usage;
+import io.arcstore.protocol.DiskSpace;
+import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +23,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class BacklogWaitTest {
@@ -43,6 +51,36 @@ class BacklogWaitTest {
                 () -> createStatus(backlogRecords.decrementAndGet(), "n1"), 0, Deadline.NONE);
 
         assertThat(last.getBacklogRecords()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80,false", "90,true"})
+    void stalledWaitNamesANearlyFullDisk(long usedBytes, boolean isNamed) {
+        ReplicaStatus replica = new ReplicaStatus(
+                Arc.createInitial(1, new Extent(Interval.ALL, null), List.of("n1")),
+                List.of(),
+                "n1",
+                true,
+                new Usage(1, usedBytes),
+                true,
+                List.of(),
+                List.of(),
+                0,
+                0,
+                false,
+                false,
+                false,
+                false,
+                false,
+                List.of());
+        DiskSpace space = new DiskSpace(100 - usedBytes, 100, false, false, false);
+        Response.NodeStatus node =
+                new Response.NodeStatus("n1", "test", 1, 1, List.of(), List.of(replica), null, 0, null, space);
+        ClusterStatus status = new ClusterStatus(TOPOLOGY, List.of(new NodeReport(MEMBERS.getFirst(), node)));
+
+        assertThatThrownBy(() -> backlogWait.waitForEmptyBacklog(() -> status, 0, Deadline.NONE))
+                .hasMessageContaining("the migration backlog is still")
+                .matches(failure -> failure.getMessage().contains("n1 in zone z1 has a nearly full disk") == isNamed);
     }
 
     private static ClusterStatus createStatus(long backlogRecords, String unreachableId) {
