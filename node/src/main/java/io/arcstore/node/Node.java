@@ -235,6 +235,7 @@ public final class Node implements NodeEndpoint {
                         ErrorCode.NOT_OWNER, "node " + context.nodeId() + " has met another history of the cluster"));
             case Request.Read read -> onRead(read, null, channel, responder);
             case Request.TentativeRead tentative -> onRead(tentative.read(), tentative, channel, responder);
+            case Request.CancelRead cancel -> reads.onCancel(cancel, channel, responder);
             case Request.Probe probe -> responder.accept(ConfirmingVoter.answerClientProbe(context, replicas, probe));
             case BackupRequest backup -> crossArc.onBackupRequest(backup, channel, responder);
             case Request.Write write -> writes.onWrite(write, channel, responder);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Request
         permits Request.Read,
                 Request.TentativeRead,
+                Request.CancelRead,
                 Request.Probe,
                 Request.Write,
                 BackupRequest,
@@ -41,6 +42,8 @@ public sealed interface Request
      * <p>Without a root, the scans are clipped to the arc, and are refused unless {@code arcEpoch} is exactly its epoch.
      *
      * @param arcEpoch {@link Arc#getEpoch} of the descriptor that the sender routed by
+     * @param cancellationId identifies this attempt in a {@link CancelRead}, or is 0
+     * @param remainingTimeoutNanos how long the sender still waits for the result, or 0 if it does not say
      */
     @Tag(52624)
     record Read(
@@ -50,8 +53,20 @@ public sealed interface Request
             List<Scan> scans,
 
             @OptionalField(1) @Since(PartitionStep.FORMAT_VERSION) @Nullable
-            PartitionStep partitionStep)
+            PartitionStep partitionStep,
+
+            @OptionalField(2) long cancellationId,
+            @OptionalField(3) long remainingTimeoutNanos)
             implements Request {
+        public Read(
+                long arcId,
+                long arcEpoch,
+                @Nullable Position root,
+                List<Scan> scans,
+                @Nullable PartitionStep partitionStep) {
+            this(arcId, arcEpoch, root, scans, partitionStep, 0, 0);
+        }
+
         public Read(long arcId, long arcEpoch, @Nullable Position root, List<Scan> scans) {
             this(arcId, arcEpoch, root, scans, null);
         }
@@ -68,6 +83,13 @@ public sealed interface Request
             Read read,
             String confirmingVoterId,
             @OptionalField(1) boolean isLogProbed) implements Request {}
+
+    /** Ends the work on a {@link Read} of this connection whose result is no longer needed. Both get {@link Response.Done}. */
+    @Tag(52625)
+    @Since(CancelRead.FORMAT_VERSION)
+    record CancelRead(long cancellationId) implements Request {
+        public static final int FORMAT_VERSION = 6;
+    }
 
     /**
      * Asks a confirming voter for a {@link Response.ProbeResult}.

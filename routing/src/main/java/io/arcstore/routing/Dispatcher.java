@@ -64,6 +64,11 @@ final class Dispatcher {
         return scheduler.getWallClockMillis();
     }
 
+    /** Returns an id that no other attempt of this dispatcher has. */
+    long createCallId() {
+        return nextCallId++;
+    }
+
     void start(Call call) {
         start(call, call.startNanos);
     }
@@ -91,7 +96,7 @@ final class Dispatcher {
     }
 
     void send(Call call, Peer peer, Request request, @Nullable Arc arc, long nowNanos) {
-        Attempt attempt = new Attempt(nextCallId++, call, peer, request, arc, nowNanos);
+        Attempt attempt = new Attempt(createCallId(), call, peer, request, arc, nowNanos);
         attempts.put(attempt.callId, attempt);
         call.pendingAttempts.add(attempt);
         int queueLength = peer.queue.addAttempt();

@@ -3,7 +3,7 @@ package io.arcstore.routing;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Restricts the hedges of reads with large results. No request cancels a response, so on a slow link each hedge would
+ * Restricts the hedges of reads with large results. No request cancels a response in transit, so on a slow link each hedge would
  * add a whole transfer time. See journal/copies-on-a-slow-client-link.md.
  */
 final class LargeHedgePolicy {

@@ -32,6 +32,9 @@ public final class ReadAttempt {
     /** One full reply, and the answer of one more partition. */
     public static final long SEQUENTIAL_BYTES = 2 * ScanLimit.FULL_REPLY.maxBytes();
 
+    public static final Response.ErrorResponse ABANDONED =
+            Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "the client no longer waits for the result of the read");
+
     private final PartitionAccess access;
     private final long reservedBytes;
     private final Listener listener;
@@ -53,8 +56,13 @@ public final class ReadAttempt {
     /** Whether the only request so far is a linearizable read of one partition, which needs no validation. */
     private boolean isSinglePartition;
 
-    /** Gets exactly one call. */
+    /** Gets exactly one outcome. */
     public interface Listener {
+        /** Returns whether the attempt is to end with {@link #ABANDONED} instead of taking its next step. */
+        default boolean isAbandoned() {
+            return false;
+        }
+
         void onSnapshot(List<ScanResult> results, List<String> nodes);
 
         /** A partition or a seal has changed between the phases. */
@@ -244,6 +252,9 @@ public final class ReadAttempt {
     private void completeRequest(Runnable onUnchanged) {
         if (--pendingCount > 0) {
             return;
+        }
+        if (listener.isAbandoned()) {
+            refusal = ABANDONED;
         }
         if (refusal != null) {
             endCommitPauses();

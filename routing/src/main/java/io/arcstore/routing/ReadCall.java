@@ -2,11 +2,13 @@ package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,8 @@ class ReadCall extends ArcCall {
     /** The format version from which any partition coordinates reads, and not only the one that contains the root. */
     private static final int ANY_COORDINATOR_VERSION = 6;
 
+    private static final long CANCELLATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final ReadPlan plan;
     private final List<Candidate> candidates = new ArrayList<>(1);
     private @Nullable ProbeCall probes;
@@ -53,14 +57,27 @@ class ReadCall extends ArcCall {
         if (enclosing != null) {
             return enclosing;
         }
-        int version = context.table().getTopology().getCluster().getVersion().enabled();
         return context.table()
-                .getContaining(version < ANY_COORDINATOR_VERSION ? plan.root() : plan.coordinatorPosition());
+                .getContaining(
+                        getEnabledVersion() < ANY_COORDINATOR_VERSION ? plan.root() : plan.coordinatorPosition());
     }
 
+    private int getEnabledVersion() {
+        return context.table().getTopology().getCluster().getVersion().enabled();
+    }
+
+    /** A small read of one arc costs no more than its cancellation would. Any other can occupy nodes for seconds. */
     @Override
     Request.Read createRequest(Arc arc) {
-        return new Request.Read(arc.id(), arc.getEpoch(), plan.root(), plan.scans());
+        if ((!isCrossArc && context.requestClass() == RequestClass.SMALL)
+                || getEnabledVersion() < Request.CancelRead.FORMAT_VERSION) {
+            return new Request.Read(arc.id(), arc.getEpoch(), plan.root(), plan.scans());
+        }
+        long cancellationId =
+                isCrossArc || context.requestClass() == RequestClass.LARGE ? dispatcher.createCallId() : 0;
+        long remainingNanos = Math.max(1, deadlineNanos - dispatcher.getNanos());
+        return new Request.Read(
+                arc.id(), arc.getEpoch(), plan.root(), plan.scans(), null, cancellationId, remainingNanos);
     }
 
     @Override
@@ -140,7 +157,20 @@ class ReadCall extends ArcCall {
             }
             dispatcher.finish(probes);
         }
+        cancelPendingAttempts();
         super.complete(arc, response);
+    }
+
+    private void cancelPendingAttempts() {
+        for (Attempt attempt : pendingAttempts) {
+            Request request =
+                    attempt.request instanceof Request.TentativeRead tentative ? tentative.read() : attempt.request;
+            if (request instanceof Request.Read read && read.cancellationId() != 0) {
+                Request cancellation = new Request.CancelRead(read.cancellationId());
+                dispatcher.start(new DirectCall(
+                        dispatcher, attempt.peer, cancellation, CANCELLATION_TIMEOUT_NANOS, ignored -> {}));
+            }
+        }
     }
 
     /** Only the answer could name the nodes that the reader has called, so all that it may call count. */
@@ -211,6 +241,7 @@ class ReadCall extends ArcCall {
     private void switchToOrdinaryReads() {
         isOrdinary = true;
         pendingAttempts.forEach(this::recordUnansweredAttempt);
+        cancelPendingAttempts();
         dismissAttempts();
     }
 }

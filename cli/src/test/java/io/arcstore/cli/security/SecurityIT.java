@@ -51,6 +51,7 @@ import tools.jackson.databind.json.JsonMapper;
 class SecurityIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Set<String> READ_REQUESTS = Set.of(
+            "CancelRead",
             "Read",
             "TentativeRead",
             "Probe",
@@ -125,7 +126,7 @@ class SecurityIT {
                 .contains("Write", "ReportHistory")
                 .hasSize(READ_REQUESTS.size() + 2);
         assertThat(findUnrefusedRequests(getOptions(prefixToken), ErrorCode.FORBIDDEN, _ -> true))
-                .containsExactlyInAnyOrder("GetTopology", "Probe", "ResolveToken");
+                .containsExactlyInAnyOrder("CancelRead", "GetTopology", "Probe", "ResolveToken");
     }
 
     @Test

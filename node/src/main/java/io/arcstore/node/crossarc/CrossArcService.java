@@ -53,8 +53,9 @@ public final class CrossArcService implements ReadService.CrossArcReader, Transa
     }
 
     @Override
-    public void coordinateRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder) {
-        reads.onRead(read, channel, responder);
+    public void coordinateRead(
+            Request.Read read, ReplyChannel channel, BooleanSupplier isAbandoned, Consumer<Response> responder) {
+        reads.onRead(read, channel, isAbandoned, responder);
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -41,7 +42,8 @@ final class ReadCoordinator {
     /** Readers that accept only a small result do not wait for a round that builds a large one. */
     private record RoundKey(Query query, boolean isSmallOnly) {}
 
-    private record Reader(ReplyChannel channel, long skipDeadlineNanos, Consumer<Response> responder) {}
+    private record Reader(
+            ReplyChannel channel, long skipDeadlineNanos, BooleanSupplier isAbandoned, Consumer<Response> responder) {}
 
     ReadCoordinator(
             NodeContext context,
@@ -57,12 +59,12 @@ final class ReadCoordinator {
         this.scanMemory = scanMemory;
     }
 
-    void onRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder) {
+    void onRead(Request.Read read, ReplyChannel channel, BooleanSupplier isAbandoned, Consumer<Response> responder) {
         context.counters().increment(Counter.CROSS_ARC_READS);
         Query query = new Query(
                 Objects.requireNonNull(replicas.find(read.arcId())), Objects.requireNonNull(read.root()), read.scans());
         RoundKey key = new RoundKey(query, channel.getRequestClass() == RequestClass.SMALL);
-        Reader reader = new Reader(channel, context.getNanos() + channel.getSkipTimeoutNanos(), responder);
+        Reader reader = new Reader(channel, context.getNanos() + channel.getSkipTimeoutNanos(), isAbandoned, responder);
         List<Reader> waiting = waitingReaders.get(key);
         if (waiting == null ? waitingReaders.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
             context.counters().increment(Counter.OVERLOAD_REFUSALS);
@@ -90,6 +92,8 @@ final class ReadCoordinator {
                         query,
                         channel,
                         readers.getFirst().skipDeadlineNanos(),
+                        () -> readers.stream()
+                                .allMatch(reader -> reader.isAbandoned().getAsBoolean()),
                         (response, releaseAction) -> {
                             waitingReaders.remove(key);
                             if (!waiting.isEmpty()) {
@@ -134,6 +138,11 @@ final class ReadCoordinator {
                 @Override
                 public ReplyChannel getChannel() {
                     return reader.channel();
+                }
+
+                @Override
+                public boolean isAbandoned() {
+                    return reader.isAbandoned().getAsBoolean();
                 }
 
                 @Override

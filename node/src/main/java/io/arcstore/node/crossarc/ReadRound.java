@@ -18,11 +18,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
  * Repeats a {@link ReadAttempt} until one validates: with longer commit pauses after a conflict, and with a larger
  * reservation after a result that did not fit. It pauses no commits and holds no reservation while it waits for memory.
+ * Once no reader waits for it, it sends only the requests that end its commit pauses.
  */
 final class ReadRound implements ReadMemory.Requester {
     private static final int MAX_ATTEMPTS = 8;
@@ -42,6 +44,7 @@ final class ReadRound implements ReadMemory.Requester {
     private final BiConsumer<Response, Runnable> callback;
     private final Set<String> contactedNodes = new LinkedHashSet<>();
     private final long skipDeadlineNanos;
+    private final BooleanSupplier isAbandoned;
     private long reservedBytes;
     private Runnable releaseAction = () -> {};
     private int attemptIndex;
@@ -62,6 +65,7 @@ final class ReadRound implements ReadMemory.Requester {
             Query query,
             ReplyChannel channel,
             long skipDeadlineNanos,
+            BooleanSupplier isAbandoned,
             BiConsumer<Response, Runnable> callback) {
         this.services = services;
         this.context = context;
@@ -71,6 +75,7 @@ final class ReadRound implements ReadMemory.Requester {
         this.channel = channel;
         this.callback = callback;
         this.skipDeadlineNanos = skipDeadlineNanos;
+        this.isAbandoned = isAbandoned;
     }
 
     void start() {
@@ -80,6 +85,11 @@ final class ReadRound implements ReadMemory.Requester {
     @Override
     public ReplyChannel getChannel() {
         return channel;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return isAbandoned.getAsBoolean();
     }
 
     @Override
@@ -98,6 +108,10 @@ final class ReadRound implements ReadMemory.Requester {
     }
 
     private void startAttempt() {
+        if (isAbandoned()) {
+            refuseRead(ReadAttempt.ABANDONED.code(), ReadAttempt.ABANDONED.message());
+            return;
+        }
         if (attemptIndex == MAX_ATTEMPTS) {
             refuseRead(
                     ErrorCode.UNAVAILABLE,
@@ -131,6 +145,11 @@ final class ReadRound implements ReadMemory.Requester {
                                         skipDeadlineNanos - startNanos,
                                         PAUSED_SKIP_TIMEOUT_NANOS >> (attemptIndex - FIRST_LIMITED_ATTEMPT_INDEX)));
         private final ReadAttempt attempt = new ReadAttempt(access, reservedBytes, this);
+
+        @Override
+        public boolean isAbandoned() {
+            return ReadRound.this.isAbandoned();
+        }
 
         @Override
         public void onSnapshot(List<ScanResult> results, List<String> nodes) {

@@ -200,7 +200,7 @@ public final class ArcScanner {
         }
 
         private boolean isAbandoned() {
-            return channel.isClosed() || context.getNanos() - startNanos >= channel.getReadTimeoutNanos();
+            return caller.isAbandoned() || context.getNanos() - startNanos >= channel.getReadTimeoutNanos();
         }
 
         private Function<StoreView, Optional<ScanOutcome>> createTask(ScanLimit limit) {

@@ -28,6 +28,11 @@ public final class ReadMemory {
     public interface Requester {
         ReplyChannel getChannel();
 
+        /** Returns whether no caller waits for the result any more. */
+        default boolean isAbandoned() {
+            return getChannel().isClosed();
+        }
+
         /** Ends the read. {@code reason} fits between the names of a node and an arc. Clients retry after UNAVAILABLE and NO_READ_MEMORY. */
         void onRefused(ErrorCode code, String reason);
 

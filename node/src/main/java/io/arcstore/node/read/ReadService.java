@@ -22,6 +22,7 @@ import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.Entry;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +37,12 @@ public final class ReadService {
     private final ReadConfirmer confirmer;
     private final ArcScanner scanner;
     private final CrossArcReader crossArcReader;
+    private final ReadCancellations cancellations = new ReadCancellations();
 
     public interface CrossArcReader {
-        /** Serves a read that spans the partitions of a root of which one is here. */
-        void coordinateRead(Request.Read read, ReplyChannel channel, Consumer<Response> responder);
+        /** Serves a read that spans the partitions of a root of which one is here. It ends early once {@code isAbandoned} holds. */
+        void coordinateRead(
+                Request.Read read, ReplyChannel channel, BooleanSupplier isAbandoned, Consumer<Response> responder);
 
         /** Serves a read with a {@link PartitionStep} on a {@code replica} that has a state machine. */
         void servePartitionStep(
@@ -89,10 +92,16 @@ public final class ReadService {
             crossArcReader.servePartitionStep(replica, read, tentativeRead, channel, responder);
             return;
         }
-        PendingRead pending = new PendingRead(replica, read, tentativeRead, channel, responder);
+        PendingRead pending = new PendingRead(
+                replica, read, tentativeRead, channel, cancellations.registerRead(read, channel, responder));
         if (pending.checkRoute(machine.getArc())) {
             confirmer.confirm(pending);
         }
+    }
+
+    public void onCancel(Request.CancelRead cancel, ReplyChannel channel, Consumer<Response> responder) {
+        cancellations.cancelRead(cancel.cancellationId(), channel);
+        responder.accept(new Response.Done());
     }
 
     private static boolean isValid(Request.Read read) {
@@ -124,6 +133,7 @@ public final class ReadService {
         private final Request.@Nullable TentativeRead tentativeRead;
         private final ReplyChannel channel;
         private final Consumer<Response> responder;
+        private final long startNanos = context.getNanos();
         /** The descriptor that the route was last checked against. */
         private long checkedRevision;
 
@@ -156,7 +166,7 @@ public final class ReadService {
             if (read.arcEpoch() >= arc.getEpoch()
                     && root != null
                     && arc.extent().overlaps(Interval.ofSubtree(root))) {
-                crossArcReader.coordinateRead(read, channel, responder);
+                crossArcReader.coordinateRead(read, channel, this::isAbandoned, responder);
             } else {
                 refuseStaleEpoch(arc);
             }
@@ -203,6 +213,14 @@ public final class ReadService {
         @Override
         public ReplyChannel getChannel() {
             return channel;
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            long timeoutNanos = read.remainingTimeoutNanos();
+            return channel.isClosed()
+                    || cancellations.isCancelled(read, channel)
+                    || (timeoutNanos > 0 && context.getNanos() - startNanos >= timeoutNanos);
         }
 
         @Override

@@ -86,8 +86,7 @@ final class ReservationQueue {
         while (!waiters.isEmpty() && !isBlocked) {
             Waiter waiter = waiters.remove();
             Requester requester = waiter.requester();
-            if (scheduler.getNanos() - waiter.deadlineNanos() >= 0
-                    || requester.getChannel().isClosed()) {
+            if (scheduler.getNanos() - waiter.deadlineNanos() >= 0 || requester.isAbandoned()) {
                 requester.onRefused(ErrorCode.NO_READ_MEMORY, "has no free memory for a read of");
             } else if (!isChannelReady(requester)) {
                 skippedWaiters.push(waiter);

@@ -138,7 +138,8 @@ final class ClientSession implements Session, ReplyChannel {
             return;
         }
         Call call = new Call(callId, request, reservation);
-        if (call.isReadOrWrite()) {
+        // A cancellation must not overtake its read.
+        if (call.isReadOrWrite() || request instanceof Request.CancelRead) {
             queue.submitRequest(call);
         } else {
             shared.requestHandler().handleRequest(authorizer.filterRequest(request), this, call);

@@ -78,7 +78,7 @@ public final class ClientAuthorizer {
                     requireScope(null, List.of(probe.position()), position -> new Interval(position, position));
                 }
             }
-            case Request.GetTopology _, CredentialRequest.ResolveToken _ -> {}
+            case Request.CancelRead _, Request.GetTopology _, CredentialRequest.ResolveToken _ -> {}
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
             case Request.ReportHistory report when credentials.isSignedReport(report) -> {}
