@@ -12,8 +12,10 @@ import io.arcstore.protocol.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -141,6 +143,8 @@ final class TransactionGroups {
         // A full participant refuses a whole group, and that refusal becomes the result of its first write.
         boolean mayAddData = DiskAdmission.addsData(first.getWrite().mutations());
         boolean mayNeedCopies = mayNeedCopies(first.getWrite());
+        Set<Long> keyHashes = new HashSet<>();
+        addKeyHash(keyHashes, first.getWrite());
         int count = 1;
         for (; count < maxCount; count++) {
             Request.Write write = candidates.get(count).getWrite();
@@ -150,11 +154,20 @@ final class TransactionGroups {
             if (byteCount > MAX_GROUP_BYTES
                     || (mayNeedCopies && mutationCount > MAX_GROUP_MUTATIONS)
                     || (!mayAddData && DiskAdmission.addsData(write.mutations()))
+                    || !addKeyHash(keyHashes, write)
                     || !write.root().equals(first.getWrite().root())) {
                 break;
             }
         }
         return count;
+    }
+
+    /**
+     * Returns false if {@code keyHashes} already has the idempotency key of {@code write}. A transaction skips such a write, but
+     * once it is proposed, the refusal of its key would no longer prove that it had no effect.
+     */
+    private static boolean addKeyHash(Set<Long> keyHashes, Request.Write write) {
+        return write.id().key() == null || keyHashes.add(write.id().key().keyHash());
     }
 
     /** Returns whether participants can get placeholders or subtree deletes for positions outside their extents. */

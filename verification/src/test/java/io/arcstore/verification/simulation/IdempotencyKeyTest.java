@@ -190,6 +190,25 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    void concurrentCrossArcBatchesThatReuseAKeyAreRefused() {
+        splitAt("sellers/1/orders/50");
+        MessageHold entries =
+                cluster.getNetwork().holdMessages(envelope -> envelope.message() instanceof PeerMessage.Consensus);
+        startBatch("earlier key", "0");
+        cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
+
+        List<CompletableFuture<Object>> calls = IntStream.range(0, 6)
+                .mapToObj(index -> startBatch("key", Integer.toString(index)))
+                .toList();
+        cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
+        entries.release();
+
+        assertThat(calls.stream().map(this::awaitResult).filter(result -> result != ErrorCode.INVALID_REQUEST))
+                .singleElement()
+                .isInstanceOf(Long.class);
+    }
+
+    @Test
     void refusedWriteDoesNotUseUpItsKey() {
         cluster.getOperator().awaitDrain(cluster.getNodeIds());
         assertThat(writeBatch("key", "1")).isEqualTo(ErrorCode.DRAINING);
