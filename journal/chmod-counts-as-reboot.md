@@ -12,3 +12,8 @@ a later run, because that run replaced the inode. A copy by hard links keeps the
 **Limits.** On a file system without birth times, the change time still decides. Earlier releases leave the marker alone, so their runs with another `/dev/shm` are not detected after a restore in place.
 
 **Tests.** `SharedMemoryFileTest` has `chmod`, `chown`, a hard link, and four ways to copy and restore. A real node remains a voter after `chmod -R` and `chown -R`.
+
+## A start without a free inode left no watermark
+
+A review found that a failed creation of `start-marker` also skipped the watermark, so the next start counted as a reboot. The creation now uses the ballast and waits for space, like every other write of a start.
+`SharedMemoryFileTest.startWithoutAFreeInodeLeavesAWatermark` fails without that.

@@ -7,8 +7,8 @@ import io.arcstore.storage.common.ReopenRequiredException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,8 +16,11 @@ import org.slf4j.LoggerFactory;
 public final class NodeRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeRunner.class);
 
-    private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
     private NodeConfiguration configuration;
+
+    // Guarded by this.
+    private boolean isStopRequested;
+    private @Nullable NodeServer runningServer;
 
     /** Stores that are corrupt as soon as they are created would be quarantined without end. */
     private boolean isStartingEmpty;
@@ -56,8 +59,11 @@ public final class NodeRunner {
     }
 
     /** Makes the node hand over its leaderships and close its stores. Any thread may call it. */
-    public void requestStop() {
-        stopRequest.complete(true);
+    public synchronized void requestStop() {
+        if (!isStopRequested && runningServer != null) {
+            runningServer.requestStop();
+        }
+        isStopRequested = true;
     }
 
     /** Returns whether the node has not served yet, so that it has nothing to hand over. Any thread may call it. */
@@ -112,8 +118,20 @@ public final class NodeRunner {
                     directory.getPath(),
                     configuration.member().address(),
                     configuration.heapBytes() >> 20);
-            var _ = stopRequest.thenRun(server::requestStop);
-            awaitTermination(server, directory);
+            try {
+                setRunningServer(server);
+                awaitTermination(server, directory);
+            } finally {
+                setRunningServer(null);
+            }
+        }
+    }
+
+    /** Passes an earlier {@link #requestStop} on to {@code server}. */
+    private synchronized void setRunningServer(@Nullable NodeServer server) {
+        runningServer = server;
+        if (isStopRequested && server != null) {
+            server.requestStop();
         }
     }
 

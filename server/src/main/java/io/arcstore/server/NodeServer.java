@@ -68,10 +68,10 @@ final class NodeServer implements AutoCloseable {
 
     private void recoverStores(DataDirectory directory) throws IOException {
         PrivateFiles.restrictTree(directory.getPath());
-        restartMemory.bindToFile(directory.getStartMarkerFile());
-        quarantines = directory.listQuarantines();
+        restartMemory.bindToFile(directory.getStartMarkerFile(), directory.getDisk());
         DataDirectory.Stores stores = directory.openStores(
                 MemoryBudget.ofHeap(configuration.heapBytes()).storeBytes(), loop, this::reportStoreFailure);
+        quarantines = directory.listQuarantines();
         stores.log().setMinSyncInterval(loop::getMinSyncIntervalNanos);
         NodePorts ports = new NodePorts(
                 loop,

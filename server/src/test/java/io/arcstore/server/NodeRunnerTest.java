@@ -14,6 +14,7 @@ import io.arcstore.storage.common.DurableFiles;
 import io.arcstore.storage.log.SharedMemoryFile;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -24,11 +25,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 90, unit = TimeUnit.SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeRunnerTest {
@@ -112,10 +119,48 @@ class NodeRunnerTest {
         Files.move(directory.resolve("stores/documents"), removed.resolve("documents"));
         assertThat(node.sendRequest(new ScrubRequest.VerifyFiles())).isInstanceOf(Response.ErrorResponse.class);
 
-        TestNode.waitUntil(() -> node.sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus status
-                && status.epoch() == 0);
+        waitUntilEmpty(node);
         node.stopNode();
         assertThat(DurableFiles.listFiles(directory, "quarantine-*")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatHasLostBothStoresRefusesANewCluster(boolean isRunning, @TempDir Path removed) throws Exception {
+        if (!isRunning) {
+            Files.move(directory.resolve("stores"), removed.resolve("stores"));
+        }
+        TestNode node = new TestNode(member, directory, List.of());
+        if (isRunning) {
+            Files.move(directory.resolve("stores"), removed.resolve("stores"));
+            assertThat(node.sendRequest(new ScrubRequest.VerifyFiles())).isInstanceOf(Response.ErrorResponse.class);
+        }
+        waitUntilEmpty(node);
+
+        Response response = node.sendRequest(new Request.DescribeNode());
+        node.stopNode();
+
+        assertThat(response)
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.message()).contains("would report those documents as absent"));
+    }
+
+    @Test
+    void reopeningOfTheStoresReleasesThePreviousServer(@TempDir Path removed) throws Exception {
+        TestNode node = new TestNode(member, directory, List.of());
+        long serverCount = countLiveServers();
+
+        Files.move(directory.resolve("stores/documents"), removed.resolve("documents"));
+        assertThat(node.sendRequest(new ScrubRequest.VerifyFiles())).isInstanceOf(Response.ErrorResponse.class);
+        waitUntilEmpty(node);
+
+        // Threads of the previous server can outlive its closing for a moment.
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+        TestNode.waitUntil(() -> countLiveServers() <= serverCount || System.nanoTime() - deadlineNanos > 0);
+        long finalServerCount = countLiveServers();
+        node.stopNode();
+        assertThat(finalServerCount).isPositive().isLessThanOrEqualTo(serverCount);
     }
 
     @Test
@@ -136,6 +181,28 @@ class NodeRunnerTest {
                             "\narcstore_resident_bytes ");
         } finally {
             node.stopNode();
+        }
+    }
+
+    private static void waitUntilEmpty(TestNode node) {
+        TestNode.waitUntil(() -> node.sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus status
+                && status.epoch() == 0);
+    }
+
+    /** Reads the class histogram, which runs a full garbage collection first. */
+    private static long countLiveServers() {
+        try {
+            String histogram = (String) ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "gcClassHistogram",
+                            new Object[] {new String[0]},
+                            new String[] {String[].class.getName()});
+            Matcher row = Pattern.compile("(?m)(\\d+) +\\d+ +" + NodeServer.class.getName() + "$")
+                    .matcher(histogram);
+            return row.find() ? Long.parseLong(row.group(1)) : 0;
+        } catch (JMException exception) {
+            throw new IllegalStateException("cannot read the class histogram", exception);
         }
     }
 

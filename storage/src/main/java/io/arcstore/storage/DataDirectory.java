@@ -20,12 +20,15 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The directory of one node, locked against every other user until {@link #close}. It belongs to one node id forever.
  * Its random directory id changes whenever its stores start empty. It is not thread-safe.
  */
 public final class DataDirectory implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final String QUARANTINE_PREFIX = "quarantine-";
     private static final String LOST_AND_FOUND = "lost+found";
     private static final String LOCK_FILE = "lock";
@@ -105,9 +108,13 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Returns the file that distinguishes this directory from its copies. */
+    /** Returns the file that distinguishes this directory from its copies. It exists once the node has been in a cluster. */
     public Path getStartMarkerFile() {
         return path.resolve("start-marker");
+    }
+
+    public DataDisk getDisk() {
+        return disk;
     }
 
     public Path getPath() {
@@ -151,6 +158,10 @@ public final class DataDirectory implements AutoCloseable {
         try {
             if (isNew && documents.hasStoredBatches()) {
                 SegmentFiles.recordLostLog(logDirectory);
+            } else if (isNew
+                    && Files.exists(getStartMarkerFile())
+                    && listQuarantines().isEmpty()) {
+                recordLostStores();
             }
             stores = new Stores(SegmentLogStore.open(logDirectory, disk, eventLoop, onFatalError), documents);
             return stores;
@@ -160,13 +171,28 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
+    /** Creates an empty quarantine, which keeps a new cluster from replacing the lost one unnoticed. */
+    private void recordLostStores() throws IOException {
+        Path target = createQuarantinePath();
+        disk.runWithSpace(() -> DurableFiles.createDirectories(target));
+        LOGGER.error(
+                "Lost stores: {} no longer has the data of its cluster, and the node starts empty to be rebuilt by its peers."
+                        + " Check the disk. The empty directory {} records the loss: delete it only after 'arcstore status' shows every arc available and no backlog.",
+                path.resolve(STORES_DIRECTORY),
+                target);
+    }
+
+    private Path createQuarantinePath() {
+        return path.resolve(QUARANTINE_PREFIX + UUID.randomUUID());
+    }
+
     /**
      * Closes the stores and moves them to a subdirectory, which is returned and never deleted. The next {@link
      * #openStores} finds them empty, under a new directory id, and the node is rebuilt by its peers.
      */
     public Path quarantine() throws IOException {
         closeStores();
-        Path target = path.resolve(QUARANTINE_PREFIX + UUID.randomUUID());
+        Path target = createQuarantinePath();
         Files.move(path.resolve(STORES_DIRECTORY), target, StandardCopyOption.ATOMIC_MOVE);
         directoryId = identity.createIdentity();
         return target;

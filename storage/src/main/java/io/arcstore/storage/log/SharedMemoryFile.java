@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.sun.security.auth.module.UnixSystem;
 import io.arcstore.storage.api.RestartMemory;
 import io.arcstore.storage.api.RestartMemory.Watermark;
+import io.arcstore.storage.space.DataDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.VarHandle;
@@ -62,8 +63,8 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
      * Makes a watermark vouch only for the data directory whose {@link StartMarker} is {@code file}, and not for a copy of it.
      * The node may have run with another {@code /dev/shm} since such a copy was made.
      */
-    public void bindToFile(Path file) {
-        startMarker = new StartMarker(file);
+    public void bindToFile(Path file, DataDisk disk) {
+        startMarker = new StartMarker(file, disk);
     }
 
     public Path getFile(String clusterId) {

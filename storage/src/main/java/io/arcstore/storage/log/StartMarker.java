@@ -1,6 +1,7 @@
 package io.arcstore.storage.log;
 
 import io.arcstore.storage.common.DurableFiles;
+import io.arcstore.storage.space.DataDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * An empty file that each start creates again. No copy of files preserves its birth time, nor does a restore into the file of a
  * later start, whereas {@code chmod}, {@code chown} and hard links leave it unchanged.
  */
-record StartMarker(Path file) {
+record StartMarker(Path file, DataDisk disk) {
     private static final long MISSING_FINGERPRINT = -1;
 
     void replaceFile() throws IOException {
@@ -24,7 +25,7 @@ record StartMarker(Path file) {
         } finally {
             Files.deleteIfExists(file);
         }
-        Files.createFile(file);
+        disk.runWithSpace(() -> Files.createFile(file));
         updateModificationTime();
         DurableFiles.syncPath(file.resolveSibling("."));
     }

@@ -7,16 +7,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** A mounted tmpfs of a fixed size. */
-record TmpfsMount(Path directory) implements AutoCloseable {
+public record TmpfsMount(Path directory) implements AutoCloseable {
     /** Skips the test if mounting is not permitted. */
-    static TmpfsMount mount(Path directory, int mebibytes) throws IOException {
+    public static TmpfsMount mount(Path directory, int mebibytes) throws IOException {
         assumeTrue(
                 runCommand("mount", "-t", "tmpfs", "-o", "size=" + mebibytes + "m", "tmpfs", directory.toString()),
                 "needs root");
         return new TmpfsMount(directory);
     }
 
-    void limitInodes(int inodeCount) throws IOException {
+    public void limitInodes(int inodeCount) throws IOException {
         assertThat(runCommand("mount", "-o", "remount,nr_inodes=" + inodeCount, directory.toString()))
                 .isTrue();
     }

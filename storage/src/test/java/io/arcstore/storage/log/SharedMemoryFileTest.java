@@ -1,14 +1,21 @@
 package io.arcstore.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.storage.api.RestartMemory.Watermark;
+import io.arcstore.storage.documents.TmpfsMount;
+import io.arcstore.storage.space.DataDisk;
+import io.arcstore.storage.space.StoreFootprint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,12 +29,24 @@ class SharedMemoryFileTest {
     @TempDir(factory = TmpfsDirectoryFactory.class)
     Path directory;
 
+    private DataDisk disk;
+
     static final class TmpfsDirectoryFactory implements TempDirFactory {
         @Override
         public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
                 throws IOException {
             return Files.createTempDirectory(Path.of("/dev/shm"), "junit");
         }
+    }
+
+    @BeforeEach
+    void openDisk() throws IOException {
+        disk = DataDisk.open(directory);
+    }
+
+    @AfterEach
+    void closeDisk() {
+        disk.close();
     }
 
     @Test
@@ -59,7 +78,7 @@ class SharedMemoryFileTest {
     void chmodOfTheBoundFileKeepsTheWatermark() throws IOException {
         Path identity = Files.createFile(directory.resolve("identity"));
         try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
-            file.bindToFile(identity);
+            file.bindToFile(identity, disk);
             file.takeWatermark("cluster");
             file.writeWatermark(WATERMARK);
         }
@@ -69,7 +88,7 @@ class SharedMemoryFileTest {
         }
 
         try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
-            file.bindToFile(identity);
+            file.bindToFile(identity, disk);
             assertThat(file.takeWatermark("cluster"))
                     .as("the watermark after chmod")
                     .isEqualTo(WATERMARK);
@@ -101,6 +120,30 @@ class SharedMemoryFileTest {
         assertThat(runProcess(directory, marker).sequence()).isEqualTo(Long.MAX_VALUE);
     }
 
+    /** As at the first start after an upgrade, no earlier marker frees an inode. */
+    @Test
+    @Timeout(60)
+    void startWithoutAFreeInodeLeavesAWatermark(@TempDir Path dataDirectory) throws IOException {
+        try (TmpfsMount mount = TmpfsMount.mount(dataDirectory, 32);
+                DataDisk fullDisk = DataDisk.open(dataDirectory)) {
+            disk.close();
+            disk = fullDisk;
+            mount.limitInodes(200);
+            disk.setStorePoller(() -> StoreFootprint.EMPTY);
+            disk.setStorePoller(null);
+            assertThatIOException().isThrownBy(() -> {
+                for (int index = 0; index < 200; index++) {
+                    Files.createFile(dataDirectory.resolve("filler" + index));
+                }
+            });
+            Path marker = dataDirectory.resolve("marker");
+
+            runProcess(directory, marker);
+
+            assertThat(runProcess(directory, marker)).isEqualTo(WATERMARK);
+        }
+    }
+
     @Test
     void laterWritesDoNotUndoAnInvalidation() throws IOException {
         try (SharedMemoryFile file = new SharedMemoryFile(directory, "n1")) {
@@ -123,9 +166,9 @@ class SharedMemoryFileTest {
     }
 
     /** Writes {@link #WATERMARK}, and returns the previous watermark. */
-    private static Watermark runProcess(Path tmpfsDirectory, Path marker) throws IOException {
+    private Watermark runProcess(Path tmpfsDirectory, Path marker) throws IOException {
         try (SharedMemoryFile file = new SharedMemoryFile(tmpfsDirectory, "n1")) {
-            file.bindToFile(marker);
+            file.bindToFile(marker, disk);
             Watermark previous = file.takeWatermark("cluster");
             file.writeWatermark(WATERMARK);
             return previous;
