@@ -1,5 +1,7 @@
 package io.arcstore.model;
 
+import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,12 +18,24 @@ public record History(long epoch, List<Recovery> recoveries) {
      *
      * @param id random
      * @param term the Raft term of the controller
-     * @param timeMillis the wall clock of the controller, which orders no histories
+     * @param timeMillis the wall clock of the controller. In an override it also exceeds every epoch in the overridden evidence.
      * @param isForced whether an operator has declared this history the valid one
+     * @param supersededIds the id of the first recovery of each fork that this history has been proven to supersede since the
+     *     previous recovery
      */
-    public record Recovery(long epoch, long id, long term, long timeMillis, boolean isForced) {
+    public record Recovery(
+            long epoch,
+            long id,
+            long term,
+            long timeMillis,
+            boolean isForced,
+            @OptionalField(1) @Since(6) List<Long> supersededIds) {
         /** Exceeds the number of epochs or arcs that a controller can lose between two overrides. */
-        private static final long MIN_NUMBER_GAP = 1_000_000;
+        public static final long MIN_NUMBER_GAP = 1_000_000;
+
+        public Recovery(long epoch, long id, long term, long timeMillis, boolean isForced) {
+            this(epoch, id, term, timeMillis, isForced, List.of());
+        }
 
         /**
          * Returns the first epoch and the first arc id after this override. {@code timeMillis} separates them from those of an
@@ -47,13 +61,35 @@ public record History(long epoch, List<Recovery> recoveries) {
         return getRecoveryIdAt(commonEpoch) != other.getRecoveryIdAt(commonEpoch);
     }
 
-    /** Returns whether this history diverges from {@code other}, and an operator has declared only this one valid. */
+    /**
+     * Returns whether this history diverges from {@code other}, and only this one is declared valid: by an operator or, if neither
+     * has an override, by a recorded proof.
+     */
     public boolean overrides(History other) {
-        return divergesFrom(other) && hasOverrideOutside(other) && !other.hasOverrideOutside(this);
+        return divergesFrom(other)
+                && !other.hasOverrideOutside(this)
+                && (hasOverrideOutside(other) || (hasSuperseded(other) && !other.hasSuperseded(this)));
     }
 
-    boolean hasOverrideOutside(History other) {
+    public boolean hasOverrideOutside(History other) {
         return streamRecoveriesOutside(other).anyMatch(Recovery::isForced);
+    }
+
+    /** Returns whether {@code id} is that of a recovery of this history, or of a fork that it records as superseded. */
+    public boolean listsRecoveryId(long id) {
+        return containsRecovery(id) || streamSupersededIds().anyMatch(supersededId -> supersededId == id);
+    }
+
+    /** Returns {@link #NO_RECOVERY} if {@code other} has every recovery of this history. */
+    public long getFirstRecoveryIdOutside(History other) {
+        return streamRecoveriesOutside(other)
+                .mapToLong(Recovery::id)
+                .findFirst()
+                .orElse(NO_RECOVERY);
+    }
+
+    boolean hasSuperseded(History other) {
+        return streamSupersededIds().anyMatch(other::containsRecovery);
     }
 
     /** Returns {@link Long#MAX_VALUE} if {@code other} has every recovery of this history. */
@@ -70,7 +106,16 @@ public record History(long epoch, List<Recovery> recoveries) {
         return NO_RECOVERY;
     }
 
+    /** Compares ids, because clients of earlier releases drop {@code supersededIds}. */
+    private boolean containsRecovery(long id) {
+        return recoveries.stream().anyMatch(recovery -> recovery.id() == id);
+    }
+
+    private Stream<Long> streamSupersededIds() {
+        return recoveries.stream().flatMap(recovery -> recovery.supersededIds().stream());
+    }
+
     private Stream<Recovery> streamRecoveriesOutside(History other) {
-        return recoveries.stream().filter(own -> !other.recoveries.contains(own));
+        return recoveries.stream().filter(own -> !other.containsRecovery(own.id()));
     }
 }

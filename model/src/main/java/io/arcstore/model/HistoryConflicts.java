@@ -13,19 +13,25 @@ import java.util.function.Predicate;
 public final class HistoryConflicts {
     private HistoryConflicts() {}
 
-    /** Returns whether a client that has seen {@code reported} stops the node. */
-    public static boolean isDisputedByReport(Topology own, History reported) {
-        History history = own.getHistory();
-        if (!history.divergesFrom(reported) || history.overrides(reported)) {
-            return false;
-        }
-        if (reported.hasOverrideOutside(history)) {
-            // The epochs decide only whether the node waits. The client uses neither override in place of the other.
-            return reported.overrides(history) || reported.epoch() > history.epoch();
-        }
-        long forkEpoch = reported.getFirstRecoveryEpochOutside(history);
-        return history.getFirstRecoveryEpochOutside(reported) < forkEpoch
-                || getController(own).moveEpoch() < forkEpoch;
+    /**
+     * Returns whether a client that has seen {@code reported} stops a node on {@code own}. Nothing in a topology refutes a report,
+     * because a fork can grow and move its controller like the valid history.
+     */
+    public static boolean isDisputedByReport(History own, History reported) {
+        // An override skips the epochs in its evidence. They decide only whether the node waits: the client stays with
+        // its history.
+        boolean isOverriddenLater = own.hasOverrideOutside(reported) && own.epoch() >= reported.epoch();
+        return own.divergesFrom(reported) && !own.overrides(reported) && !isOverriddenLater;
+    }
+
+    /**
+     * Returns whether the node {@code ownId} ignores the divergent topology {@code rival} of the node {@code senderId}. An operator
+     * has then chosen {@code own} and removed the sender, whereas {@code rival} has not removed {@code ownId}.
+     */
+    public static boolean isSenderDismissed(Topology own, String ownId, Topology rival, String senderId) {
+        return own.getHistory().hasOverrideOutside(rival.getHistory())
+                && own.getCluster().removedNodeIds().contains(senderId)
+                && !rival.getCluster().removedNodeIds().contains(ownId);
     }
 
     /** Returns whether a node with the topology {@code rival} stops the node. */
@@ -41,7 +47,7 @@ public final class HistoryConflicts {
     }
 
     /**
-     * Returns whether an operator has chosen {@code rival}, or the controller of {@code own} runs on nodes that had handed it over.
+     * Returns whether {@code rival} overrides {@code own}, or the controller of {@code own} runs on nodes that had handed it over.
      * Such nodes took part in {@code rival}, so their disks have gone back.
      *
      * @param witnessIds nodes that are running on the history of {@code own}
@@ -56,14 +62,21 @@ public final class HistoryConflicts {
             return true;
         }
         long forkEpoch = history.getFirstRecoveryEpochOutside(rivalHistory);
-        if (rivalHistory.getFirstRecoveryEpochOutside(history) < forkEpoch || hasRemovedController(own, rival)) {
+        long rivalForkEpoch = rivalHistory.getFirstRecoveryEpochOutside(history);
+        if (rivalForkEpoch < forkEpoch || history.hasSuperseded(rivalHistory) || hasRemovedController(own, rival)) {
             return false;
         }
         Arc controller = getController(own);
         Arc rivalController = getController(rival);
-        boolean isHandedOver = controller.moveEpoch() < Math.min(forkEpoch, rivalController.moveEpoch())
-                && hasMajority(rivalController, nodeId -> !controller.owners().contains(nodeId));
-        return hasRemovedController(rival, own) || (isHandedOver && hasMajority(controller, witnessIds::contains));
+        boolean hasOriginalOwners = controller.moveEpoch() < Math.min(forkEpoch, rivalController.moveEpoch());
+        if (hasRemovedController(rival, own)) {
+            // A fork can remove later owners while they are down, so that needs a rival which went on without a
+            // recovery.
+            return hasOriginalOwners || (forkEpoch < rivalForkEpoch && forkEpoch <= rivalController.moveEpoch());
+        }
+        return hasOriginalOwners
+                && hasMajority(rivalController, nodeId -> !controller.owners().contains(nodeId))
+                && hasMajority(controller, witnessIds::contains);
     }
 
     private static boolean hasRemovedController(Topology remover, Topology other) {

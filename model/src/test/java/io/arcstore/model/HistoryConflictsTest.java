@@ -23,9 +23,7 @@ class HistoryConflictsTest {
 
         assertThat(fork.isNewerThan(valid)).isFalse();
         assertThat(HistoryConflicts.isDisputed(valid, fork)).isFalse();
-        assertThat(HistoryConflicts.isDisputedByReport(valid, fork.getHistory()))
-                .isFalse();
-        assertThat(HistoryConflicts.isDisputedByReport(fork, valid.getHistory()))
+        assertThat(HistoryConflicts.isDisputedByReport(fork.getHistory(), valid.getHistory()))
                 .isTrue();
         assertThat(HistoryConflicts.isSuperseded(fork, valid, Set.of("n1"))).isTrue();
     }
@@ -64,6 +62,40 @@ class HistoryConflictsTest {
 
         assertThat(HistoryConflicts.isSuperseded(own, createTopology(NEW_NODES, 4, OLD_NODES), Set.of()))
                 .isTrue();
+    }
+
+    @Test
+    void forkThatRemovesTheLaterOwnersOfTheControllerSupersedesNothing() {
+        Topology valid = createTopology(NEW_NODES, 4, List.of(), RECOVERY);
+
+        assertBothWait(valid, createTopology(OLD_NODES, 1, NEW_NODES, new Recovery(2, 200, 1, 9000, false)));
+        assertBothWait(valid, createTopology(OLD_NODES, 1, NEW_NODES));
+    }
+
+    @Test
+    void onlyARecordedProofAnswersTheReportOfAFork() {
+        Topology fork = createTopology(List.of("n1"), 1, List.of(), RECOVERY);
+        Topology grown = createTopology(OLD_NODES, 4, List.of());
+        Topology recorded =
+                createTopology(OLD_NODES, 4, List.of(), new Recovery(9, 200, 1, 0, false, List.of(RECOVERY.id())));
+
+        assertThat(HistoryConflicts.isDisputedByReport(grown.getHistory(), fork.getHistory()))
+                .isTrue();
+        assertThat(grown.isNewerThan(fork)).isFalse();
+        assertThat(HistoryConflicts.isDisputedByReport(recorded.getHistory(), fork.getHistory()))
+                .isFalse();
+        assertThat(recorded.isNewerThan(fork)).isTrue();
+    }
+
+    @Test
+    void overrideOnAForkOutranksARecordedProof() {
+        Topology chosen = createTopology(List.of("n1"), 1, List.of(), RECOVERY, new Recovery(3, 300, 1, 0, true));
+        Topology recorded =
+                createTopology(OLD_NODES, 4, List.of(), new Recovery(9, 200, 1, 0, false, List.of(RECOVERY.id())));
+
+        assertThat(HistoryConflicts.isSuperseded(chosen, recorded, Set.of("n1")))
+                .isFalse();
+        assertThat(chosen.isNewerThan(recorded)).isTrue();
     }
 
     private static void assertBothWait(Topology first, Topology second) {

@@ -407,7 +407,7 @@ public final class Node implements NodeEndpoint {
             case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
             case PeerMessage.DictionaryQuery _, PeerMessage.DictionaryUpdate _ -> {}
             case TopologyQuery query -> topologyService.onQuery(peerId, query);
-            case TopologyUpdate update -> topologyService.onUpdate(update.delta(), peerId);
+            case TopologyUpdate update -> topologyService.onPeerUpdate(peerId, update);
             case StatusQuery query -> controller.getStatusRelay().onQuery(peerId, query);
             case StatusBatch batch -> controller.getStatusRelay().onBatch(batch);
             case PeerMessage.RollbackDetected _ -> {} // It concerns an earlier process.

@@ -106,9 +106,18 @@ public sealed interface PeerMessage {
     @Tag(40781)
     record TopologyQuery(long baseEpoch) implements PeerMessage {}
 
-    /** Committed changes of the topology. */
+    /**
+     * Committed changes of the topology.
+     *
+     * @param supersededIds the forks that the history of the sender supersedes, and that its topology does not record yet
+     */
     @Tag(54487)
-    record TopologyUpdate(TopologyDelta delta) implements PeerMessage {}
+    record TopologyUpdate(
+            TopologyDelta delta, @OptionalField(1) List<Long> supersededIds) implements PeerMessage {
+        public TopologyUpdate(TopologyDelta delta) {
+            this(delta, List.of());
+        }
+    }
 
     /**
      * Asks a node and its descendants in the tree of members for their statuses. {@code pollId} is random.

@@ -194,12 +194,19 @@ public sealed interface Request
      * Tells a node of a history that the sender has seen, and that the node is behind or diverges from.
      *
      * @param signature that of the {@link SignedHistory}. An administrator needs none.
+     * @param isSuperseded whether the sender is a node that quarantines its stores of {@code history} for the history of the receiver
      */
     @Tag(1320)
     record ReportHistory(
             String clusterId,
             History history,
-            @OptionalField(1) @Nullable String signature) implements Request {
+            @OptionalField(1) @Nullable String signature,
+            @OptionalField(2) boolean isSuperseded)
+            implements Request {
+        public ReportHistory(String clusterId, History history, @Nullable String signature) {
+            this(clusterId, history, signature, /* isSuperseded= */ false);
+        }
+
         public ReportHistory(String clusterId, History history) {
             this(clusterId, history, null);
         }

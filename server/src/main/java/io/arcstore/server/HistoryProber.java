@@ -146,12 +146,21 @@ final class HistoryProber implements AutoCloseable {
         }
     }
 
+    /** The report lets the rival ignore the clients and the remaining nodes of this history, which it may never have met. */
     private void yieldToRival(Node node, Topology rival, String address) {
-        if (!isClosed && node.getHistoryGuard().isRivalProven()) {
-            close();
-            loop.reportFailure(new SupersededHistoryException(
-                    address, "confirms another history of this cluster, at epoch " + rival.getEpoch()));
+        if (isClosed || !node.getHistoryGuard().isRivalProven()) {
+            return;
         }
+        Topology own = Objects.requireNonNull(node.getTopology());
+        Request report =
+                new Request.ReportHistory(own.getClusterId(), own.getHistory(), null, /* isSuperseded= */ true);
+        callUntil(List.of(address), report, _ -> true, (_, _) -> {
+            if (!isClosed && node.getHistoryGuard().isRivalProven()) {
+                close();
+                loop.reportFailure(new SupersededHistoryException(
+                        address, "confirms another history of this cluster, at epoch " + rival.getEpoch()));
+            }
+        });
     }
 
     /** A node of another cluster says nothing about the later history that its address may have had. */

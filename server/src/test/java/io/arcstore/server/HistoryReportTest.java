@@ -110,6 +110,10 @@ class HistoryReportTest {
         Request report = new Request.ReportHistory(clusterId, signed.history(), signed.signature());
 
         assertThat(reporter.callNode("n1", report, TIMEOUT)).isInstanceOf(Response.Done.class);
+        Request superseded =
+                new Request.ReportHistory(clusterId, signed.history(), signed.signature(), /* isSuperseded= */ true);
+        assertThat(reporter.callNode("n1", superseded, TIMEOUT))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
         Request altered = new Request.ReportHistory(clusterId, new History(1000, List.of()), signed.signature());
         assertThat(reporter.callNode("n1", altered, TIMEOUT)).hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
     }

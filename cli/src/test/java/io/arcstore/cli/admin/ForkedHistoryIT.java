@@ -88,7 +88,7 @@ class ForkedHistoryIT {
             awaitExitOfOldNodes();
             awaitStatus(NEW_NODES, "Node n7 keeps data in a quarantine directory");
             run(NEW_NODES, "cluster", "wait").requireSuccess();
-            assertUnavailable(forked);
+            assertThat(forked.get(PROFILE).orElseThrow().getJson()).asString().contains("new");
             assertThat(run(NEW_NODES, "get", PROFILE).requireSuccess()).contains("new");
         }
         assertThat(directory.resolve("copy/n1")).isDirectoryContaining("glob:**/quarantine-*");

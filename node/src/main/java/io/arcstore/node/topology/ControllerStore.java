@@ -12,6 +12,7 @@ import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.RecoveryCommands;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
@@ -88,12 +89,11 @@ public final class ControllerStore {
     public void loadIfLeading() {
         ArcReplica replica = findLeadingReplica();
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
-        boolean isOverridePending =
-                isLoaded && topologyService.getHistoryGuard().isOverridden();
+        boolean isRecordPending = isLoaded && replica != null && hasUnrecordedDecision();
         if (replica == null
                 || machine == null
                 || !replica.isApplied()
-                || (isLoadCurrent(replica) && !isOverridePending)) {
+                || (isLoadCurrent(replica) && !isRecordPending)) {
             return;
         }
         raftTerm = replica.getRaft().getTerm();
@@ -133,8 +133,9 @@ public final class ControllerStore {
     }
 
     /**
-     * Commits a {@link History.Recovery} if restarted nodes have voted since the last one, which raises the term by a gap. The
-     * first election of a cluster needs none. If the members knew a later epoch than {@code storedEpoch}, that is stored too.
+     * Commits a {@link History.Recovery} if restarted nodes have voted since the last one, which raises the term by a gap, or
+     * for an override or a superseded fork. The first election of a cluster needs none. If the members knew a later epoch than
+     * {@code storedEpoch}, that is stored too.
      */
     private void recordRecovery(ArcReplica replica, ArcStateMachine machine, long storedEpoch, long load) {
         Topology current = context.topology().get();
@@ -146,7 +147,7 @@ public final class ControllerStore {
         HistoryGuard guard = topologyService.getHistoryGuard();
         boolean isDue = raftTerm - recordedTerm >= RaftHost.RECOVERY_TERM_GAP
                 || storedEpoch < lastEpoch
-                || guard.isOverridden();
+                || hasUnrecordedDecision();
         if (!isDue || load != loadCount) {
             finishLoad(load, true);
             return;
@@ -155,8 +156,11 @@ public final class ControllerStore {
                 lastEpoch + 1,
                 context.random().nextLong(1, Long.MAX_VALUE),
                 raftTerm,
-                context.scheduler().getWallClockMillis(),
-                guard.isOverridden());
+                guard.isOverridden()
+                        ? guard.computeOverrideTimeMillis()
+                        : context.scheduler().getWallClockMillis(),
+                guard.isOverridden(),
+                listRecordableForkIds());
         ClusterState cluster = current.getCluster().withRecovery(recovery);
         long nextEpoch = cluster.updatedEpoch();
         TopologyDelta delta =
@@ -169,6 +173,18 @@ public final class ControllerStore {
                 delta,
                 createMutations(next, next.getDeltaSince(storedEpoch)),
                 isCommitted -> finishLoad(load, isCommitted));
+    }
+
+    private boolean hasUnrecordedDecision() {
+        return topologyService.getHistoryGuard().isOverridden()
+                || !listRecordableForkIds().isEmpty();
+    }
+
+    /** Until the finalization, the superseded forks are only in memory. */
+    private List<Long> listRecordableForkIds() {
+        return RecoveryCommands.isEnabled(context)
+                ? topologyService.getHistoryGuard().getSupersededForks().listUnrecordedIds()
+                : List.of();
     }
 
     /** After a failure, the next maintenance loads again. */

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,11 @@ public final class HistoryGuard {
     /** A node that is behind a client for less than this is only waiting for the push of an epoch. */
     private static final long REPORT_CHECK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** An override skips no higher epoch, which only an invented report can have and which could make later epochs overflow. */
+    private static final long MAX_SKIPPED_EPOCH = 1L << 48;
+
     private final NodeContext context;
+    private final SupersededForks supersededForks;
     private final Consumer<Runnable> topologyConfirmer;
     private final DeferredTask reportCheck;
     private Consumer<Topology> rivalListener = _ -> {};
@@ -71,11 +76,15 @@ public final class HistoryGuard {
     private long clearanceEndNanos;
     private long overrideEndNanos;
 
+    /** The highest epoch in any evidence that an operator has overridden in this process. */
+    private long overriddenEpoch;
+
     /** {@code topologyConfirmer} runs a task once this node has every epoch that the controller had committed before. */
     public HistoryGuard(NodeContext context, Consumer<Runnable> topologyConfirmer) {
         this.topologyConfirmer = topologyConfirmer;
         this.reportCheck = new DeferredTask(context.scheduler(), REPORT_CHECK_DELAY_NANOS, this::checkReport);
         this.context = context;
+        this.supersededForks = new SupersededForks(context, this::clearResolvedRival);
         this.clearanceEndNanos = context.getNanos();
         this.overrideEndNanos = clearanceEndNanos;
         context.topology().addListener(this::onTopologyChanged);
@@ -113,11 +122,32 @@ public final class HistoryGuard {
 
     /** A client can report any history, so its report ends here even if a forced recovery would not supersede it. */
     public void overrideEvidence() {
+        overriddenEpoch = computeOverriddenEpoch();
         if (rivalTopology == null) {
             rivalHistory = null;
         }
         context.log().forgetLaterEpoch();
         overrideEndNanos = context.getNanos() + OVERRIDE_NANOS;
+    }
+
+    /** Returns the time for an override. Its epochs then follow those of the overridden history, whatever the clocks of both. */
+    long computeOverrideTimeMillis() {
+        return Math.max(
+                context.scheduler().getWallClockMillis(), computeOverriddenEpoch() + History.Recovery.MIN_NUMBER_GAP);
+    }
+
+    private long computeOverriddenEpoch() {
+        return LongStream.of(
+                        overriddenEpoch,
+                        reportedHistory.epoch(),
+                        rivalHistory == null ? 0 : rivalHistory.epoch(),
+                        context.log().getLaterEpoch())
+                .filter(epoch -> epoch <= MAX_SKIPPED_EPOCH)
+                .reduce(0, Math::max);
+    }
+
+    SupersededForks getSupersededForks() {
+        return supersededForks;
     }
 
     private void endOverride() {
@@ -130,7 +160,15 @@ public final class HistoryGuard {
         if (!report.clusterId().equals(own.getClusterId())) {
             return;
         }
-        if (rivalHistory == null && HistoryConflicts.isDisputedByReport(own, history)) {
+        if (report.isSuperseded()) {
+            supersededForks.addFork(history);
+            return;
+        }
+        if (supersededForks.containsUnrecorded(history)) {
+            supersededForks.notifyController();
+            return;
+        }
+        if (rivalHistory == null && HistoryConflicts.isDisputedByReport(own.getHistory(), history)) {
             yieldToReport(report);
         } else if (history.epoch() > reportedHistory.epoch() && !history.divergesFrom(own.getHistory())) {
             reportedHistory = history;
@@ -169,12 +207,24 @@ public final class HistoryGuard {
         overrideBeforeRival = context.topology().get().getCluster().findLastOverride();
     }
 
+    /** Takes the topology of a peer that runs on a divergent history, and the forks that this history is proven to supersede. */
+    void onDivergentPeer(String peerId, Topology other, List<Long> supersededIds) {
+        Topology own = context.topology().get();
+        if (HistoryConflicts.isSenderDismissed(own, context.nodeId(), other, peerId)) {
+            return;
+        }
+        supersededForks.onWitness(peerId, other);
+        boolean hadWitnesses = supersededIds.contains(own.getHistory().getFirstRecoveryIdOutside(other.getHistory()));
+        onDivergentTopology(
+                other, hadWitnesses ? own.getPlacement(Arc.CONTROLLER_ID).arc().owners() : List.of());
+    }
+
     /**
      * Takes the topology of a history that diverges from the one of this node.
      *
-     * @param witnessId this node, or the node of its history that has forwarded {@code other}
+     * @param otherWitnessIds nodes that have met {@code other} while they ran on the history of this node
      */
-    void onDivergentTopology(Topology other, String witnessId) {
+    void onDivergentTopology(Topology other, List<String> otherWitnessIds) {
         Topology own = context.topology().get();
         if (!HistoryConflicts.isDisputed(own, other)) {
             return;
@@ -183,11 +233,16 @@ public final class HistoryGuard {
         endOverride();
         boolean wasProven = isRivalProven();
         List<String> ownerIds = own.getPlacement(Arc.CONTROLLER_ID).arc().owners();
-        boolean hasNewWitness = witnessIds.addAll(Stream.of(context.nodeId(), witnessId)
+        boolean hasNewWitness = witnessIds.addAll(Stream.concat(Stream.of(context.nodeId()), otherWitnessIds.stream())
                 .filter(ownerIds::contains)
                 .toList());
-        boolean isNewlyProven = !wasProven && HistoryConflicts.isSuperseded(own, other, witnessIds);
-        boolean isNewRival = rivalTopology == null || isNewlyProven;
+        // The owners in an outdated topology may never answer.
+        boolean hasNewOwners = rivalTopology != null
+                && other.isNewerThan(rivalTopology)
+                && other.getPlacement(Arc.CONTROLLER_ID).arc().moveEpoch()
+                        != rivalTopology.getPlacement(Arc.CONTROLLER_ID).arc().moveEpoch();
+        boolean isNewlyProven = (!wasProven || hasNewOwners) && HistoryConflicts.isSuperseded(own, other, witnessIds);
+        boolean isNewRival = rivalTopology == null || hasNewOwners || isNewlyProven;
         if (isNewRival) {
             setRivalHistory(other.getHistory());
             rivalTopology = other;
@@ -297,10 +352,19 @@ public final class HistoryGuard {
             endOverride();
             context.log().forgetLaterEpoch();
         }
+        clearResolvedRival();
+    }
+
+    private void clearResolvedRival() {
+        if (rivalHistory == null) {
+            return;
+        }
         Topology topology = context.topology().get();
-        if (rivalHistory != null
-                && (!Objects.equals(overrideBeforeRival, topology.getCluster().findLastOverride())
-                        || (rivalTopology != null && !HistoryConflicts.isDisputed(topology, rivalTopology)))) {
+        boolean isResolved = rivalTopology == null
+                ? topology.getHistory().overrides(rivalHistory) || supersededForks.containsUnrecorded(rivalHistory)
+                : !HistoryConflicts.isDisputed(topology, rivalTopology);
+        if (isResolved
+                || !Objects.equals(overrideBeforeRival, topology.getCluster().findLastOverride())) {
             rivalHistory = null;
             rivalTopology = null;
             witnessIds.clear();

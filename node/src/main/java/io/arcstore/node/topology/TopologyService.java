@@ -88,8 +88,9 @@ public final class TopologyService {
         for (PeerMessage message : frame.messages()) {
             if (message instanceof TopologyQuery) {
                 onQuery(peerId, new TopologyQuery(0));
-            } else if (message instanceof TopologyUpdate(TopologyDelta delta) && delta.cluster() != null) {
-                onUpdate(delta, context.nodeId());
+            } else if (message instanceof TopologyUpdate update
+                    && update.delta().cluster() != null) {
+                onUnadmittedUpdate(peerId, frame, update);
             }
         }
         boolean isAdmitted = context.topology().get().getHistory().isConsistentWith(frame.epoch(), frame.recoveryId());
@@ -122,10 +123,16 @@ public final class TopologyService {
         sendUpdate(getTree().listLeaderChildren(context.nodeId()), delta);
     }
 
+    /** Takes the {@code update} of a peer on the history of this node. */
+    public void onPeerUpdate(String peerId, TopologyUpdate update) {
+        onUpdate(update.delta(), peerId);
+        historyGuard.getSupersededForks().addRecoveryIds(update.supersededIds());
+    }
+
     /** {@code witnessId} is the sender of {@code delta} if that is on the history of this node, and otherwise this node. */
     public void onUpdate(TopologyDelta delta, String witnessId) {
         if (delta.baseEpoch() == 0 && context.topology().get().divergesFrom(delta)) {
-            historyGuard.onDivergentTopology(Topology.create(delta), witnessId);
+            historyGuard.onDivergentTopology(Topology.create(delta), List.of(witnessId));
         }
         boolean isNew = context.topology().get().canApply(delta);
         context.topology().adopt(delta);
@@ -144,7 +151,11 @@ public final class TopologyService {
 
     public void onQuery(String peerId, TopologyQuery query) {
         context.outbox()
-                .sendLarge(peerId, new TopologyUpdate(context.topology().get().getDeltaSince(query.baseEpoch())));
+                .sendLarge(
+                        peerId,
+                        new TopologyUpdate(
+                                context.topology().get().getDeltaSince(query.baseEpoch()),
+                                historyGuard.getSupersededForks().listUnrecordedIds()));
     }
 
     /** See {@link ReplicaEnvironment#confirmTopology}. One call to the controller serves all who asked before it. */
@@ -159,6 +170,19 @@ public final class TopologyService {
             return;
         }
         requestConfirmation(onCurrent);
+    }
+
+    private void onUnadmittedUpdate(String peerId, PeerFrame frame, TopologyUpdate update) {
+        TopologyDelta delta = update.delta();
+        if (delta.baseEpoch() == 0 && context.topology().get().divergesFrom(delta)) {
+            Topology other = Topology.create(delta);
+            // Otherwise the peer only forwards the topology of a third history.
+            if (other.getHistory().isConsistentWith(frame.epoch(), frame.recoveryId())) {
+                historyGuard.onDivergentPeer(peerId, other, update.supersededIds());
+                return;
+            }
+        }
+        onUpdate(delta, context.nodeId());
     }
 
     private void requestConfirmation(Runnable onCurrent) {

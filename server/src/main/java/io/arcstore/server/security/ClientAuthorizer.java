@@ -81,6 +81,7 @@ public final class ClientAuthorizer {
             case Request.CancelRead _, Request.GetTopology _, CredentialRequest.ResolveToken _ -> {}
             case Request.GetNodeStatus _, ControllerRequest.ConfirmTopology _, ControllerRequest.RankRoots _ ->
                 current.requireClusterWide(Role.READ);
+            case Request.ReportHistory report when report.isSuperseded() -> current.requireClusterWide(Role.ADMIN);
             case Request.ReportHistory report when credentials.isSignedReport(report) -> {}
             case Request.ReportHistory report -> {
                 current.requireClusterWide(Role.WRITE);

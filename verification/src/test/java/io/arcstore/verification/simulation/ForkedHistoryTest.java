@@ -20,9 +20,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rolls back every disk of an earlier controller (P8). The controller and arc 1 start on n1 to n3; n4 to n6 are members too. */
 class ForkedHistoryTest {
@@ -129,12 +132,108 @@ class ForkedHistoryTest {
         cluster.runFor(30 * SECOND);
         assertThat(rivalsByNodeId).as("the override is refused").containsOnlyKeys(OLD_NODES);
         assertThat(OLD_NODES).allMatch(nodeId -> cluster.getInspector().findReplica(nodeId, 1) != null);
-        assertThat(forked.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(informed.awaitJson(PROFILE)).isEqualTo("\"new\"");
-
-        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).kill());
-        callEveryNode(informed, new Request.DeclareNodesLost(List.of()));
+        for (String nodeId : OLD_NODES) {
+            assertThat(cluster.getNode(nodeId)
+                            .getProcess()
+                            .getEndpoint()
+                            .getHistoryGuard()
+                            .isSuperseded())
+                    .isTrue();
+        }
         assertThat(forked.awaitJson(PROFILE)).isEqualTo("\"new\"");
+        assertThat(informed.awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateNodeOfAForkYieldsAfterTheOtherWitnessesHaveLeft(boolean hasValidLeader) {
+        moveArc(1, List.of("n3", "n4", "n5"));
+        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+        NEW_NODES.forEach(nodeId -> cluster.getNode(nodeId).kill());
+        cutPowerOfOldNodes();
+        restoreOldDisks();
+        cluster.runFor(30 * SECOND);
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"old\"");
+        cluster.getNode("n3").kill();
+        (hasValidLeader ? NEW_NODES : List.of("n4"))
+                .forEach(nodeId -> cluster.getNode(nodeId).start());
+        cluster.runFor(30 * SECOND);
+        for (String nodeId : List.of("n1", "n2")) {
+            assertThat(isRivalProven(nodeId)).isTrue();
+            cluster.getNode(nodeId).restoreDisk(DiskImage.EMPTY);
+        }
+
+        cluster.getNode("n3").start();
+        cluster.runFor(30 * SECOND);
+
+        assertThat(isRivalProven("n3")).isTrue();
+    }
+
+    @Test
+    void forkOfAColdCopyStopsAtAClientsReportAlsoAfterItHasMovedItsController() {
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(node -> oldDisks.put(node.getId(), node.copyDisk()));
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.awaitHealthy();
+        SimulatedClient informed = cluster.createClient();
+        informed.put(PROFILE, "\"newest\"").awaitValue();
+        informed.getProcess().getLoop().setPaused(true);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(node -> node.restoreDisk(oldDisks.get(node.getId())));
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.runFor(30 * SECOND);
+        SimulatedClient forked = cluster.createClient();
+        assertThat(forked.awaitJson(PROFILE)).isEqualTo("\"new\"");
+        removeNodes(forked, OLD_NODES);
+        assertThat(cluster.getInspector()
+                        .findTopology("n4")
+                        .getPlacement(Arc.CONTROLLER_ID)
+                        .arc()
+                        .owners())
+                .containsExactlyInAnyOrderElementsOf(NEW_NODES);
+
+        informed.getProcess().getLoop().setPaused(false);
+        informed.get(PROFILE).awaitCompletion();
+        cluster.runFor(30 * SECOND);
+
+        assertThat(forked.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void removedNodeWithAnEarlierOverrideStopsNoOtherNode() {
+        List<String> survivorIds = List.of("n1", "n2", "n3", "n4", "n5");
+        cluster.getNodes().forEach(node -> oldDisks.put(node.getId(), node.copyDisk()));
+        callEveryNode(cluster.createClient(), new Request.DeclareNodesLost(List.of()));
+        cluster.awaitHealthy();
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        survivorIds.forEach(nodeId -> cluster.getNode(nodeId).restoreDisk(oldDisks.get(nodeId)));
+        survivorIds.forEach(nodeId -> cluster.getNode(nodeId).start());
+        cluster.runFor(10 * SECOND);
+        SimulatedClient client = cluster.createClient();
+        client.get(PROFILE).awaitCompletion();
+        callEveryNode(client, new Request.DeclareNodesLost(List.of("n6")));
+        client.awaitJson(PROFILE);
+        removeNodes(client, List.of("n6"));
+
+        cluster.getNode("n6").start();
+        cluster.runFor(30 * SECOND);
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    @Test
+    void overrideIsFinalForAClientThatHasSeenAnOverrideUnderAFastClock() {
+        History.Recovery recovery = new History.Recovery(2, 1, 1, TimeUnit.DAYS.toMillis(100 * 365), true);
+        Request report = new Request.ReportHistory(
+                cluster.getTopology().getClusterId(),
+                new History(recovery.getFirstUnusedNumber() + 5, List.of(recovery)));
+        SimulatedClient client = cluster.createClient();
+        callEveryNode(client, report);
+        callEveryNode(client, new Request.DeclareNodesLost(List.of()));
+
+        callEveryNode(client, report);
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo("\"new\"");
     }
 
     @Test
@@ -217,6 +316,27 @@ class ForkedHistoryTest {
         callEveryNode(client, new Request.DeclareNodesLost(List.of()));
 
         assertThat(client.awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    private boolean isRivalProven(String nodeId) {
+        return cluster.getNode(nodeId)
+                .getProcess()
+                .getEndpoint()
+                .getHistoryGuard()
+                .isRivalProven();
+    }
+
+    /** The client of {@code cluster.getOperator()} stays on the first history. */
+    private void removeNodes(SimulatedClient client, List<String> nodeIds) {
+        client.getProcess()
+                .getRouter()
+                .callController(
+                        new ControllerRequest.ChangeMembers(new ControllerRequest.RemoveNodes(nodeIds), false),
+                        5 * SECOND,
+                        _ -> {});
+        cluster.runFor(60 * SECOND);
+        assertThat(cluster.getInspector().findTopology("n4").getCluster().removedNodeIds())
+                .containsAll(nodeIds);
     }
 
     private void callEveryNode(SimulatedClient client, Request request) {
