@@ -19,7 +19,10 @@ A range that 0.3.0 has retained is copied at the next start, as before. Nothing 
 An independent tester restarted a node whose compressed documents were five times as large as JSON. The copy took all free space, so the cluster refused puts, and the partial file kept the snapshot from completing.
 
 A node now measures the copy first, writes one at a time and only into half of its spare space, and deletes it after a failure or once snapshots have replaced its range. A restart no longer copies a range of this release again.
-Tests: `copyWaitsForTwiceItsSizeOfSpareSpace`, `rangeIsCopiedOnce`. A crash during a copy leaves its file until the node has a state of all its arcs.
+Tests: `copyWaitsForTwiceItsSizeOfSpareSpace`, `rangeIsCopiedOnce`.
+
+A review found that a crash during a copy left a partial file, which took space from the next copy and which an override would have kept. A copy now gets its name when it is complete, and a start deletes the others (`SavedDirectoryTest`).
+A saved file that a crash has ended within a character also no longer fails the listing of all files.
 
 The tester also suspected that a node which misses `cluster recover` lets the arc start empty, and then deletes its copy. It now keeps its pending files before it answers that it has no range
 (`nodeThatMissesTheOverrideKeepsItsCopyBeforeTheArcStartsEmpty`).

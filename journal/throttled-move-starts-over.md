@@ -13,9 +13,21 @@ The file is closed when the receiver has caught up. A follower that is being pro
 
 **Result.** On real nodes, two new owners of an arc of 100 MB had each pulled six copies after 150 s. With the fix they pulled one, and the move ended after 27 s.
 
-**Cost.** The event loop writes and reads the file, without a sync. A damaged file stops the node.
+**Cost.** The event loop writes and reads the file, without a sync.
 
 **Bounds.** The files take at most half of the disk's spare space. A spilled entry still takes 28 bytes of the retained log, which allows a million writes
 during one snapshot at `--memory 512m`. Beyond either bound, or after a change of leader, the transfer starts over.
 
 **Test.** `ThrottledMoveTest.moveEndsAlthoughTheWritesDuringItsSnapshotExceedTheRetainedLog`.
+
+## Damage to the file stopped the node, and its age had no bound
+
+A review suspected both. On real nodes, 100 overwritten bytes ended the leader with `IO_ERROR`, and under an erasure deadline of 20 s a file with overwritten documents was still open after 43 s.
+
+**Fix.** A file that is damaged, or older than half of the erasure deadline, is dropped with its entries, as at the bounds above. The receiver then gets a new snapshot.
+The 10 minutes of the log cannot apply: the receiver needs those entries for as long as its snapshot takes.
+
+**Tests.** `ThrottledMoveTest.moveEndsAlthoughItsTemporaryFileIsDamaged`, `SpillFileTest`, `UnlinkedFileTest`.
+
+**Limit.** A move of over a day also starts over at the erasure of a dictionary (`CompressedValuesTest.unfinishedImportIsRefusedInsteadOfDelayingTheErasure`). A snapshot holds the text
+that was deleted after its start, so it cannot both last indefinitely and keep the deadline. For an arc of 1 GiB, that takes a rate of about 16 KB/s or less.

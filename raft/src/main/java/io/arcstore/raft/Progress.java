@@ -144,7 +144,13 @@ final class Progress {
                 if (matchIndex == sentIndex) {
                     retryDeadlineNanos = replica.host.getNanos() + RETRY_NANOS;
                 }
-                LogSlice slice = log.getSlice(sentIndex, Math.min(dueBytes, MAX_APPEND_BYTES));
+                LogSlice slice;
+                try {
+                    slice = log.getSlice(sentIndex, Math.min(dueBytes, MAX_APPEND_BYTES));
+                } catch (UnreadableEntryException unreadable) {
+                    // The entry is about to be compacted, and the node then gets a snapshot.
+                    return;
+                }
                 sentIndex += slice.entries().size();
                 isPaced &= sentIndex < log.getLastIndex();
                 send(slice.previousIndex(), slice.entries(), retainIndex, Urgency.IMMEDIATE);

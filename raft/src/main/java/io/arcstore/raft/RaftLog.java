@@ -256,7 +256,7 @@ public final class RaftLog {
 
     /**
      * Frees the commands of the applied {@code slice}, which follows {@link #getSpilledIndex}. Until it is compacted, each use of one
-     * passes {@code address} to {@code sliceReader}.
+     * passes {@code address} to {@code sliceReader}, which may throw {@link UnreadableEntryException}.
      */
     public void spillCommands(LogSlice slice, long address, LongFunction<LogSlice> sliceReader) {
         if (spilled == null) {

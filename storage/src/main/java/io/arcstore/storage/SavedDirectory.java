@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -26,21 +27,43 @@ public final class SavedDirectory implements SavedFiles {
     private final Path directory;
     private final Path pendingDirectory;
 
-    public SavedDirectory(Path dataDirectory) {
+    /** Deletes the files that an earlier process has left incomplete. */
+    public SavedDirectory(Path dataDirectory) throws IOException {
         this.directory = dataDirectory.resolve("saved");
         this.pendingDirectory = directory.resolve("pending");
+        for (Path file : listPaths(pendingDirectory, DurableFiles.TEMPORARY_SUFFIX)) {
+            Files.delete(file);
+        }
     }
 
     @Override
     public synchronized void appendLines(String name, boolean isPending, List<Line> lines) throws IOException {
+        appendToFile(isPending ? pendingDirectory : directory, name + SUFFIX, lines);
+    }
+
+    @Override
+    public void writePendingFile(String name, LineSource source) throws IOException {
+        String temporaryName = name + DurableFiles.TEMPORARY_SUFFIX;
+        Path temporaryFile = pendingDirectory.resolve(temporaryName);
+        try {
+            source.emitLines(lines -> appendToFile(pendingDirectory, temporaryName, lines));
+            if (Files.exists(temporaryFile)) {
+                Files.move(temporaryFile, pendingDirectory.resolve(name + SUFFIX));
+                DurableFiles.syncPath(pendingDirectory);
+            }
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    private void appendToFile(Path parent, String fileName, List<Line> lines) throws IOException {
         if (lines.isEmpty()) {
             return;
         }
-        Path parent = isPending ? pendingDirectory : directory;
         DurableFiles.createDirectories(parent);
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
         try (FileChannel channel =
-                FileChannel.open(parent.resolve(name + SUFFIX), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+                FileChannel.open(parent.resolve(fileName), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
             long initialSize = channel.size();
             try {
                 OutputStream stream = new BufferedOutputStream(Channels.newOutputStream(channel));
@@ -54,7 +77,7 @@ public final class SavedDirectory implements SavedFiles {
             } catch (IOException | UncheckedIOException failure) {
                 // A partial line would fail the import of the file.
                 channel.truncate(initialSize);
-                throw new IOException("cannot append to " + parent.resolve(name + SUFFIX), failure);
+                throw new IOException("cannot append to " + parent.resolve(fileName), failure);
             }
         }
         DurableFiles.syncPath(parent);
@@ -62,7 +85,7 @@ public final class SavedDirectory implements SavedFiles {
 
     @Override
     public synchronized void keepPendingFiles() throws IOException {
-        for (Path file : listPaths(pendingDirectory)) {
+        for (Path file : listPaths(pendingDirectory, SUFFIX)) {
             Files.move(file, directory.resolve(file.getFileName()));
             DurableFiles.syncPath(directory);
         }
@@ -70,7 +93,7 @@ public final class SavedDirectory implements SavedFiles {
 
     @Override
     public synchronized void deletePendingFiles() throws IOException {
-        for (Path file : listPaths(pendingDirectory)) {
+        for (Path file : listPaths(pendingDirectory, SUFFIX)) {
             Files.delete(file);
         }
     }
@@ -83,15 +106,16 @@ public final class SavedDirectory implements SavedFiles {
     @Override
     public synchronized List<SavedFile> listFiles() throws IOException {
         List<SavedFile> files = new ArrayList<>();
-        for (Path file : listPaths(directory)) {
-            try (Stream<String> lines = Files.lines(file)) {
+        for (Path file : listPaths(directory, SUFFIX)) {
+            // A crash can end a file within a UTF-8 character, which this charset does not decode.
+            try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
                 files.add(new SavedFile(file.toString(), lines.count()));
             }
         }
         return files;
     }
 
-    private static List<Path> listPaths(Path parent) throws IOException {
-        return Files.isDirectory(parent) ? DurableFiles.listFiles(parent, "*" + SUFFIX) : List.of();
+    private static List<Path> listPaths(Path parent, String suffix) throws IOException {
+        return Files.isDirectory(parent) ? DurableFiles.listFiles(parent, "*" + suffix) : List.of();
     }
 }

@@ -33,10 +33,6 @@ final class DocumentSaver {
     private final SavedFiles files;
     private final RequestDeduplicator deduplicator;
 
-    private interface LineVisitor {
-        void visitLines(List<SavedFiles.Line> lines) throws IOException;
-    }
-
     interface FileTask {
         Response run() throws IOException;
     }
@@ -60,28 +56,20 @@ final class DocumentSaver {
                         callback));
     }
 
-    /** Writes a pending file only if it fits in {@code maxBytes}, and deletes it after a failure. */
+    /** Writes a pending file only if it fits in {@code maxBytes}. */
     void savePendingCopy(RepairRequest.SaveIntervals request, long maxBytes, Consumer<Response> callback) {
         store.readSnapshot(
-                view -> {
+                view -> runFileTask(() -> {
                     AtomicLong byteCount = new AtomicLong();
-                    Response response = runFileTask(() -> {
-                        var _ = visitDocuments(view, request, lines -> {
-                            if (byteCount.addAndGet(estimateFileBytes(lines)) > maxBytes) {
-                                throw new IOException(
-                                        "the copy exceeds the " + maxBytes + " bytes that the disk can spare for it");
-                            }
-                        });
-                        return visitDocuments(
-                                view,
-                                request,
-                                lines -> files.appendLines(getFileName(request), /* isPending= */ true, lines));
+                    var _ = visitDocuments(view, request, lines -> {
+                        if (byteCount.addAndGet(estimateFileBytes(lines)) > maxBytes) {
+                            throw new IOException(
+                                    "the copy exceeds the " + maxBytes + " bytes that the disk can spare for it");
+                        }
                     });
-                    if (response instanceof Response.ErrorResponse) {
-                        deletePendingCopy(request);
-                    }
-                    return response;
-                },
+                    files.writePendingFile(getFileName(request), sink -> visitDocuments(view, request, sink));
+                    return new Response.Done();
+                }),
                 callback);
     }
 
@@ -128,8 +116,8 @@ final class DocumentSaver {
                 .sum();
     }
 
-    private static Response visitDocuments(StoreView view, RepairRequest.SaveIntervals request, LineVisitor visitor)
-            throws IOException {
+    private static Response visitDocuments(
+            StoreView view, RepairRequest.SaveIntervals request, SavedFiles.LineSink sink) throws IOException {
         List<SavedFiles.Line> lines = new ArrayList<>();
         long byteCount = 0;
         List<Interval> intervals = IntervalSet.copyOf(request.intervals()).toList();
@@ -151,14 +139,14 @@ final class DocumentSaver {
                     lines.add(new SavedFiles.Line(position, "document", document.json()));
                     byteCount += document.getByteCount();
                     if (byteCount >= MAX_APPEND_BYTES) {
-                        visitor.visitLines(lines);
+                        sink.acceptLines(lines);
                         lines.clear();
                         byteCount = 0;
                     }
                 }
             }
         }
-        visitor.visitLines(lines);
+        sink.acceptLines(lines);
         return new Response.Done();
     }
 

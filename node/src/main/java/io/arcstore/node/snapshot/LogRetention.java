@@ -56,7 +56,7 @@ public final class LogRetention {
             return;
         }
         SpillFile file = spillFiles.computeIfAbsent(
-                replica, _ -> new SpillFile(context.log().createTemporaryFile()));
+                replica, _ -> new SpillFile(context.log().createTemporaryFile(), context.scheduler()::getNanos));
         long targetBytes = getRetainedBytes(replica) - excessBytes;
         boolean hasSpilled = true;
         while (hasSpilled && getRetainedBytes(replica) > targetBytes) {
@@ -68,7 +68,9 @@ public final class LogRetention {
     private boolean canSpill(ArcReplica replica) {
         long spilledBytes =
                 spillFiles.values().stream().mapToLong(SpillFile::getByteCount).sum();
+        SpillFile file = spillFiles.get(replica);
         return replica.getRaft().isLeader()
+                && (file == null || file.isUsable())
                 && spilledBytes < context.log().getDiskSpace().spareBytes();
     }
 

@@ -3,8 +3,12 @@ package io.arcstore.node.snapshot;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
+import io.arcstore.raft.UnreadableEntryException;
+import io.arcstore.storage.api.DamagedDataException;
+import io.arcstore.storage.api.ErasureDeadline;
 import io.arcstore.storage.api.TemporaryFile;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the commands of the oldest entries of one log, which a replica that is behind has yet to receive. */
@@ -12,13 +16,26 @@ final class SpillFile implements AutoCloseable {
     private static final int SLICE_BYTES = 256 << 10;
     private static final Codec<LogSlice> CODEC = Codec.of(LogSlice.class);
 
+    /** The commands include the text of documents that have since been deleted. */
+    private static final long MAX_AGE_NANOS = ErasureDeadline.DURATION.toNanos() / 2;
+
     private final TemporaryFile file;
+    private final LongSupplier nanoClock;
+    private final long creationNanos;
+    private boolean isDamaged;
     private long byteCount;
     private long lastReadAddress;
     private @Nullable LogSlice lastReadSlice;
 
-    SpillFile(TemporaryFile file) {
+    SpillFile(TemporaryFile file, LongSupplier nanoClock) {
         this.file = file;
+        this.nanoClock = nanoClock;
+        creationNanos = nanoClock.getAsLong();
+    }
+
+    /** Returns false once the file is damaged or too old, so that its entries must be compacted. */
+    boolean isUsable() {
+        return !isDamaged && nanoClock.getAsLong() - creationNanos < MAX_AGE_NANOS;
     }
 
     long getByteCount() {
@@ -49,7 +66,12 @@ final class SpillFile implements AutoCloseable {
 
     private LogSlice readSlice(long address) {
         if (lastReadSlice == null || address != lastReadAddress) {
-            lastReadSlice = CODEC.decode(file.readRecord(address));
+            try {
+                lastReadSlice = CODEC.decode(file.readRecord(address));
+            } catch (DamagedDataException damage) {
+                isDamaged = true;
+                throw new UnreadableEntryException(damage);
+            }
             lastReadAddress = address;
         }
         return lastReadSlice;

@@ -11,12 +11,23 @@ public interface SavedFiles {
     @SuppressWarnings("ArrayRecordComponent")
     record Line(Position position, String field, byte[] json) {}
 
+    interface LineSink {
+        void acceptLines(List<Line> lines) throws IOException;
+    }
+
+    interface LineSource {
+        void emitLines(LineSink sink) throws IOException;
+    }
+
     /**
      * Appends {@code lines} to the file {@code name}, durably. It creates no empty file.
      *
      * @param isPending whether no override has needed the file yet
      */
     void appendLines(String name, boolean isPending, List<Line> lines) throws IOException;
+
+    /** Creates the pending file {@code name} with all lines of {@code source}, durably. A failure or a crash leaves no file. */
+    void writePendingFile(String name, LineSource source) throws IOException;
 
     /** Makes the pending files permanent. */
     void keepPendingFiles() throws IOException;

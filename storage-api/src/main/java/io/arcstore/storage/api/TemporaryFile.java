@@ -7,7 +7,7 @@ public interface TemporaryFile extends AutoCloseable {
     /** Returns the address of the non-empty {@code record}, or none if the disk has refused it. */
     OptionalLong appendRecord(byte[] record);
 
-    /** Throws if the record at {@code address} is damaged. */
+    /** Throws {@link DamagedDataException} if the record at {@code address} is damaged or unreadable. */
     byte[] readRecord(long address);
 
     /** Frees the disk space. */

@@ -5,10 +5,10 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.TemporaryFile;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -28,6 +28,9 @@ final class UnlinkedFile implements TemporaryFile {
     private final Path path;
     private @Nullable FileChannel channel;
     private long endAddress;
+
+    /** Keeps a damaged length from loading the rest of the file into the heap. */
+    private int maxRecordBytes;
 
     UnlinkedFile(Path path) {
         this.path = path;
@@ -53,6 +56,7 @@ final class UnlinkedFile implements TemporaryFile {
             return OptionalLong.empty();
         }
         endAddress += buffer.limit();
+        maxRecordBytes = Math.max(maxRecordBytes, record.length);
         return OptionalLong.of(address);
     }
 
@@ -63,13 +67,15 @@ final class UnlinkedFile implements TemporaryFile {
                     Channels.newInputStream(Objects.requireNonNull(channel).position(address)));
             int length = input.readInt();
             int checksum = input.readInt();
-            byte[] record = input.readNBytes(Math.max(0, length));
-            if (length <= 0 || computeChecksum(record) != checksum) {
-                throw new IOException("the record at address " + address + " of " + path + " is damaged");
+            byte[] record = input.readNBytes(Math.clamp(length, 0, maxRecordBytes));
+            if (length <= 0 || record.length != length || computeChecksum(record) != checksum) {
+                throw new IOException("it does not match its checksum");
             }
             return record;
         } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+            String message = "cannot read the record at address " + address + " of " + path + ": " + exception;
+            LOGGER.warn("Damaged file: {}. Check the disk.", message);
+            throw new DamagedDataException(message);
         }
     }
 

@@ -3,6 +3,7 @@ package io.arcstore.verification.simulation.environment;
 import io.arcstore.node.wal.WalCodec;
 import io.arcstore.node.wal.WalRecord;
 import io.arcstore.protocol.DiskSpace;
+import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.LogStore.ReplayListener;
 import io.arcstore.storage.api.TemporaryFile;
@@ -25,6 +26,7 @@ public final class SimulatedLogStore implements LogStore {
     private int deletedCount;
     private long writtenBytes;
     private boolean hasMarker;
+    private int temporaryFileDamageCount;
 
     SimulatedLogStore(List<byte[]> storedRecords, SimulatedDisk disk) {
         this.disk = disk;
@@ -96,10 +98,16 @@ public final class SimulatedLogStore implements LogStore {
         });
     }
 
+    /** Makes the temporary files that exist now unreadable. */
+    public void damageTemporaryFiles() {
+        temporaryFileDamageCount++;
+    }
+
     @Override
     public TemporaryFile createTemporaryFile() {
         disk.coverage.increment("temporary_files_created");
         List<byte[]> temporaryRecords = new ArrayList<>();
+        int initialDamageCount = temporaryFileDamageCount;
         return new TemporaryFile() {
             @Override
             public OptionalLong appendRecord(byte[] record) {
@@ -112,6 +120,9 @@ public final class SimulatedLogStore implements LogStore {
 
             @Override
             public byte[] readRecord(long address) {
+                if (temporaryFileDamageCount != initialDamageCount) {
+                    throw new DamagedDataException("the temporary record at address " + address + " is damaged");
+                }
                 return temporaryRecords.get((int) address);
             }
 

@@ -28,6 +28,13 @@ public final class SimulatedSavedFiles implements SavedFiles {
     }
 
     @Override
+    public void writePendingFile(String name, LineSource source) throws IOException {
+        List<Line> lines = new ArrayList<>();
+        source.emitLines(lines::addAll);
+        appendLines(name, /* isPending= */ true, lines);
+    }
+
+    @Override
     public void keepPendingFiles() {
         permanentFiles.putAll(pendingFiles);
         pendingFiles.clear();

@@ -26,6 +26,16 @@ class ThrottledMoveTest extends Scenario {
     }
 
     @Test
+    void moveEndsAlthoughItsTemporaryFileIsDamaged() {
+        assertMoveEnds(second -> {
+            client.put(PROFILE, createValue(second)).awaitValue();
+            if (second == 15) {
+                OWNERS.forEach(nodeId -> getDisk(nodeId).getLog().damageTemporaryFiles());
+            }
+        });
+    }
+
+    @Test
     @ExpectedFailure("the owners after the timeout")
     void moveEndsAlthoughTheWritesDuringItsSnapshotExceedTheSpareDiskSpace() {
         OWNERS.forEach(nodeId -> getDisk(nodeId).setSpareBytes(DOCUMENT_BYTES));

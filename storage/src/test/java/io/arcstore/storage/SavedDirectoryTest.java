@@ -1,0 +1,60 @@
+package io.arcstore.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.SavedFile;
+import io.arcstore.storage.api.SavedFiles.Line;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SavedDirectoryTest {
+    private static final List<Line> LINES = List.of(new Line(
+            PositionCodec.encode(Coordinate.parse("users/1"), RootDepths.DEFAULT), "document", "{}".getBytes(UTF_8)));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void completeCopyHasAllLines() throws IOException {
+        SavedDirectory files = new SavedDirectory(directory);
+        files.writePendingFile("copy", sink -> {
+            sink.acceptLines(LINES);
+            sink.acceptLines(LINES);
+        });
+        files.writePendingFile("empty", sink -> sink.acceptLines(List.of()));
+
+        files.keepPendingFiles();
+
+        assertThat(files.listFiles()).extracting(SavedFile::recordCount).containsExactly(2L);
+    }
+
+    /** The second instance sees the directory as a process does that starts after a crash. */
+    @Test
+    void copyThatACrashInterruptsIsDeletedAtTheNextStart() throws IOException {
+        new SavedDirectory(directory).writePendingFile("copy", sink -> {
+            sink.acceptLines(LINES);
+
+            var _ = new SavedDirectory(directory);
+
+            assertThat(directory.resolve("saved/pending")).isEmptyDirectory();
+        });
+    }
+
+    @Test
+    void fileThatEndsWithinACharacterIsListed() throws IOException {
+        SavedDirectory files = new SavedDirectory(directory);
+        files.appendLines("torn", false, LINES);
+        Files.write(directory.resolve("saved/torn.jsonl"), new byte[] {(byte) 0xC3}, StandardOpenOption.APPEND);
+
+        assertThat(files.listFiles()).hasSize(1);
+    }
+}
