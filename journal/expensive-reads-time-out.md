@@ -1,6 +1,6 @@
 # Expensive reads ended with UNAVAILABLE
 
-**Found by** independent testers, without any fault. `ExpensiveReadTest` has all three cases.
+**Found by** independent testers, without any fault. `ExpensiveReadTest` has all cases.
 
 ## Many large readers got 503 instead of 429
 
@@ -20,8 +20,23 @@
 
 **Cause.** A scan could end only at a selected document.
 
-**Fix.** From format version 6, a long scan ends after half of the timeout with a `ScanResult.Suspension`, whose boundary becomes the cursor. The partitions of a split root suspend their scans
-after 200 ms together. The coordinator resumes them until half of the timeout, or for 250 ms after two conflicts. A first version without that resumption ended reads after 125 ms that had been complete before.
+**Fix.** From format version 6, a long scan ends after 90% of the remaining timeout of its call with a `ScanResult.Suspension`, whose boundary becomes the cursor. The partitions of a split root suspend their scans
+every 200 ms. The coordinator resumes them until that deadline, or for 400 ms after two conflicts. A first version without that resumption ended reads after 125 ms that had been complete before.
 
-**Cost.** Only deeper documents may follow such a cursor, so the last page can be empty. To rule that out in bounded time, the store would need an index by depth. An older client gets a refusal instead,
-also for a scan that would have ended within its timeout.
+**Cost.** Only deeper documents may follow such a cursor, so the last page can be empty. To rule that out in bounded time, the store would need an index by depth. A read that 0.3.0 answered in the last tenth
+of its timeout, or at the end of a commit pause, now gets such a cursor.
+
+## The first version of the suspension broke other reads
+
+**Found by** an independent tester.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A gateway of 0.3.0 got an error for a scan of 2.5 to 5 s, and a newer one an inexact cursor | Scans were suspended after half of the timeout, for every client | Only a read that states its remaining timeout is suspended (`SkipDeadline`), and as late as possible |
+| Six shallow subrings of a written split root got `UNAVAILABLE` | Long scans ran only in sequential attempts, and each request had its own 200 ms, so an attempt outlasted its commit pause | A parallel attempt runs them, with one request for each partition and step. The request states the remaining time. After it, all unfinished scans share one slice. |
+| Four shallow readers of an idle split root got 429 | Each sequential attempt reserves 32 MiB | The parallel attempt reserves 2 MiB |
+
+**Cost.** A read of 256 KiB to 2 MiB across partitions asks for a first commit pause of 128 ms, which its validation ends as before. Concurrent shallow readers of a split root can still time out
+on nodes without spare processor time: hedges and polls repeat their scans.
+
+**Tests.** `ExpensiveReadTest` and `SlicedScanTest.expiredScansEndAfterTwoSlicesAndContinueAtTheirSuspensions`.

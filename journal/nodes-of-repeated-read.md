@@ -14,6 +14,7 @@
 Only a successful reply named the nodes that its sender had called. A refusal now names them too, in an optional field, and a coordinating node adds the owners that it polled.
 For an ordinary read without an answer, the client lists all owners of the arcs that it overlaps, which can be more than took part. Waiting for the answer would defeat the hedge.
 Test: `ReadContactsTest.pageListsTheNodesThatAnAbandonedCoordinatorCalled`.
+The same holds for a tentative read, which its reader may confirm with any voter: `ReportedNodesTest.unansweredTentativeReadListsAllOwners`.
 
 ## A cursor page contacted a node that owned nothing of its coordinate
 

@@ -23,6 +23,8 @@ public sealed interface PartitionRequest extends Request {
      *
      * @param commitPauseNanos how long a leader then commits nothing on behalf of {@code commitPauseId}; 0 ends that commit pause
      * @param stopBytes with {@code maxBytes}, the {@link ScanLimit}
+     * @param skipTimeoutNanos the time after which long scans end with a {@link ScanResult.Suspension}. With 0 they are never
+     *     suspended, and are refused with TOO_LARGE unless {@code maxBytes} has room for any document.
      */
     @Tag(56035)
     record ReadPartition(
@@ -33,7 +35,8 @@ public sealed interface PartitionRequest extends Request {
             long commitPauseId,
             long commitPauseNanos,
             @OptionalField(1) long stopBytes,
-            @OptionalField(2) long maxBytes)
+            @OptionalField(2) long maxBytes,
+            @OptionalField(3) long skipTimeoutNanos)
             implements PartitionRequest {}
 
     /** A linearizable read of one partition, without a commit pause. It is answered with a {@link Response.PartitionResult}. */
@@ -44,7 +47,8 @@ public sealed interface PartitionRequest extends Request {
             Position root,
             List<Scan> scans,
             @OptionalField(1) long stopBytes,
-            @OptionalField(2) long maxBytes)
+            @OptionalField(2) long maxBytes,
+            @OptionalField(3) long skipTimeoutNanos)
             implements PartitionRequest {}
 
     /**

@@ -23,8 +23,8 @@ public record ScanResult(
     }
 
     /**
-     * The scan {@link Scan#continueAfter continues after} {@code boundary}, which is the position of no document. An older client
-     * gets a refusal instead of a result without it, because its cursor would never advance.
+     * The scan {@link Scan#continueAfter continues after} {@code boundary}, which is the position of no document. Only a read that states
+     * its {@link Request.Read#remainingTimeoutNanos} gets one.
      */
     @Since(Suspension.FORMAT_VERSION)
     public record Suspension(Position boundary) {

@@ -14,9 +14,9 @@ public final class CommitPausePolicy {
 
     private long meanAttemptNanos;
 
-    /** A sequential attempt transfers megabytes, so the mean of the others does not predict it. */
-    public long getPauseNanos(int attemptIndex, boolean isSequential) {
-        long firstPauseNanos = isSequential
+    /** A long attempt transfers megabytes or skips many documents, so the mean of the others does not predict it. */
+    public long getPauseNanos(int attemptIndex, boolean isLong) {
+        long firstPauseNanos = isLong
                 ? MAX_FIRST_PAUSE_NANOS
                 : Math.max(
                         MIN_FIRST_PAUSE_NANOS,

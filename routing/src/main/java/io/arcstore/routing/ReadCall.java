@@ -163,28 +163,31 @@ class ReadCall extends ArcCall {
 
     private void cancelPendingAttempts() {
         for (Attempt attempt : pendingAttempts) {
-            Request request =
-                    attempt.request instanceof Request.TentativeRead tentative ? tentative.read() : attempt.request;
-            if (request instanceof Request.Read read && read.cancellationId() != 0) {
-                Request cancellation = new Request.CancelRead(read.cancellationId());
+            long cancellationId = getRead(attempt).cancellationId();
+            if (cancellationId != 0) {
+                Request cancellation = new Request.CancelRead(cancellationId);
                 dispatcher.start(new DirectCall(
                         dispatcher, attempt.peer, cancellation, CANCELLATION_TIMEOUT_NANOS, ignored -> {}));
             }
         }
     }
 
-    /** Only the answer could name the nodes that the reader has called, so all that it may call count. */
+    /** Only the answer could name the nodes that the reader has called, so all that it may call count. It may confirm a tentative read itself. */
     @Override
     void recordUnansweredAttempt(Attempt attempt) {
         super.recordUnansweredAttempt(attempt);
-        if (attempt.request instanceof Request.Read read) {
-            Objects.requireNonNull(attempt.arc).owners().forEach(this::recordNode);
-            if (isCrossArc) {
-                read.scans().stream()
-                        .flatMap(scan -> context.table().findOverlapping(scan.interval()).stream())
-                        .forEach(partition -> partition.owners().forEach(this::recordNode));
-            }
+        Objects.requireNonNull(attempt.arc).owners().forEach(this::recordNode);
+        if (isCrossArc) {
+            getRead(attempt).scans().stream()
+                    .flatMap(scan -> context.table().findOverlapping(scan.interval()).stream())
+                    .forEach(partition -> partition.owners().forEach(this::recordNode));
         }
+    }
+
+    private static Request.Read getRead(Attempt attempt) {
+        return attempt.request instanceof Request.TentativeRead tentative
+                ? tentative.read()
+                : (Request.Read) attempt.request;
     }
 
     void onProbeEnded(long nowNanos) {

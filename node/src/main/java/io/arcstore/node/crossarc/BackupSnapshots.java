@@ -124,7 +124,15 @@ final class BackupSnapshots {
             responder.accept(errorResponses.createOverloaded(arcId));
         } else {
             ReadPartition read = new ReadPartition(
-                    arcId, capture.extent(), start, List.of(), capture.snapshotId(), capture.commitPauseNanos(), 0, 0);
+                    arcId,
+                    capture.extent(),
+                    start,
+                    List.of(),
+                    capture.snapshotId(),
+                    capture.commitPauseNanos(),
+                    0,
+                    0,
+                    0);
             partitionReader.onCapture(
                     replica,
                     read,

@@ -96,9 +96,11 @@ public final class CrossArcService implements ReadService.CrossArcReader, Transa
                     Position root,
                     List<Scan> scans,
                     long stopBytes,
-                    long maxBytes) ->
+                    long maxBytes,
+                    long skipTimeoutNanos) ->
                 partitionReader.onRead(
-                        new PartitionRequest.ReadPartition(arcId, extent, root, scans, 0, 0, stopBytes, maxBytes),
+                        new PartitionRequest.ReadPartition(
+                                arcId, extent, root, scans, 0, 0, stopBytes, maxBytes, skipTimeoutNanos),
                         channel,
                         responder);
             case PartitionRequest.PrepareParticipant(

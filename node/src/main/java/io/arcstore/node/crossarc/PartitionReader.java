@@ -12,6 +12,7 @@ import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.BoundedScan;
 import io.arcstore.node.read.ReadBarrier;
 import io.arcstore.node.read.ReadConfirmer;
+import io.arcstore.node.read.SkipDeadline;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
@@ -26,16 +27,12 @@ import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.Entry;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the part of one partition in a cross-arc read. */
 final class PartitionReader {
-    /** The partitions of a root share it, because a coordinator runs their long scans one after another. It resumes them while it has time. */
-    private static final long SKIP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final ErrorResponses errorResponses;
@@ -113,7 +110,8 @@ final class PartitionReader {
                     step.commitPauseId(),
                     isScan ? Math.clamp(step.commitPauseNanos(), 0, PartitionStep.MAX_COMMIT_PAUSE_NANOS) : 0,
                     ScanLimit.FULL_REPLY.stopBytes(),
-                    Math.clamp(step.maxBytes(), 0, ScanLimit.FULL_REPLY.maxBytes()));
+                    Math.clamp(step.maxBytes(), 0, ScanLimit.FULL_REPLY.maxBytes()),
+                    0);
             forwarder.routeStep(
                     replica,
                     read,
@@ -184,6 +182,7 @@ final class PartitionReader {
         private final ReadPartition read;
         private final ReplyChannel channel;
         private final Consumer<Response> responder;
+        private final long startNanos = context.getNanos();
 
         PendingRead(
                 ArcReplica replica,
@@ -322,13 +321,8 @@ final class PartitionReader {
         }
 
         @Override
-        public long getSkipTimeoutNanos() {
-            int partitionCount = context.topology()
-                    .get()
-                    .getArcIndex()
-                    .findOverlapping(Interval.ofSubtree(read.root()))
-                    .size();
-            return SKIP_TIMEOUT_NANOS / Math.max(1, partitionCount);
+        public @Nullable SkipDeadline findSkipDeadline() {
+            return SkipDeadline.findForTimeout(read.skipTimeoutNanos(), startNanos);
         }
 
         @Override

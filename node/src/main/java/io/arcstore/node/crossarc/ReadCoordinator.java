@@ -7,6 +7,7 @@ import io.arcstore.node.crossarc.ReadRound.Query;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadMemory;
+import io.arcstore.node.read.SkipDeadline;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
@@ -14,12 +15,15 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.routing.CommitPausePolicy;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves reads that span partitions. Equal reads that arrive during a {@link ReadRound} share the next one, so the load that a
@@ -40,10 +44,13 @@ final class ReadCoordinator {
     private final Map<RoundKey, List<Reader>> waitingReaders = new HashMap<>();
 
     /** Readers that accept only a small result do not wait for a round that builds a large one. */
-    private record RoundKey(Query query, boolean isSmallOnly) {}
+    private record RoundKey(Query query, boolean isSmallOnly, boolean acceptsSuspension) {}
 
     private record Reader(
-            ReplyChannel channel, long skipDeadlineNanos, BooleanSupplier isAbandoned, Consumer<Response> responder) {}
+            ReplyChannel channel,
+            @Nullable SkipDeadline skipDeadline,
+            BooleanSupplier isAbandoned,
+            Consumer<Response> responder) {}
 
     ReadCoordinator(
             NodeContext context,
@@ -63,8 +70,9 @@ final class ReadCoordinator {
         context.counters().increment(Counter.CROSS_ARC_READS);
         Query query = new Query(
                 Objects.requireNonNull(replicas.find(read.arcId())), Objects.requireNonNull(read.root()), read.scans());
-        RoundKey key = new RoundKey(query, channel.getRequestClass() == RequestClass.SMALL);
-        Reader reader = new Reader(channel, context.getNanos() + channel.getSkipTimeoutNanos(), isAbandoned, responder);
+        SkipDeadline skipDeadline = SkipDeadline.findForRead(read, context.getNanos());
+        RoundKey key = new RoundKey(query, channel.getRequestClass() == RequestClass.SMALL, skipDeadline != null);
+        Reader reader = new Reader(channel, skipDeadline, isAbandoned, responder);
         List<Reader> waiting = waitingReaders.get(key);
         if (waiting == null ? waitingReaders.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
             context.counters().increment(Counter.OVERLOAD_REFUSALS);
@@ -91,7 +99,7 @@ final class ReadCoordinator {
                         commitPausePolicy,
                         query,
                         channel,
-                        readers.getFirst().skipDeadlineNanos(),
+                        findSkipDeadline(readers),
                         () -> readers.stream()
                                 .allMatch(reader -> reader.isAbandoned().getAsBoolean()),
                         (response, releaseAction) -> {
@@ -102,6 +110,16 @@ final class ReadCoordinator {
                             new Delivery(query, response, releaseAction).sendResponses(readers);
                         })
                 .start();
+    }
+
+    /** Returns the earliest deadline of the readers that still wait, or null. */
+    private @Nullable SkipDeadline findSkipDeadline(List<Reader> readers) {
+        long nowNanos = context.getNanos();
+        return readers.stream()
+                .filter(reader -> !reader.isAbandoned().getAsBoolean())
+                .flatMap(reader -> Stream.ofNullable(reader.skipDeadline()))
+                .min(Comparator.comparingLong(deadline -> deadline.getRemainingNanos(nowNanos)))
+                .orElse(null);
     }
 
     /** Sends the response of a round to its readers, then releases its memory. Each copy of a large one needs a reservation. */

@@ -7,6 +7,7 @@ import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadMemory;
+import io.arcstore.node.read.SkipDeadline;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats a {@link ReadAttempt} until one validates: with longer commit pauses after a conflict, and with a larger
@@ -30,10 +32,10 @@ final class ReadRound implements ReadMemory.Requester {
     private static final int MAX_ATTEMPTS = 8;
     private static final long LAYOUT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** From this attempt on, a sequential read has the longest commit pause, and its long scans must end within that. */
+    /** From this attempt on, a read with long scans has the longest commit pause, and they must end within that. */
     private static final int FIRST_LIMITED_ATTEMPT_INDEX = 2;
 
-    private static final long PAUSED_SKIP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long PAUSED_SKIP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final NodePartitionAccess.Services services;
     private final NodeContext context;
@@ -43,7 +45,7 @@ final class ReadRound implements ReadMemory.Requester {
     private final ReplyChannel channel;
     private final BiConsumer<Response, Runnable> callback;
     private final Set<String> contactedNodes = new LinkedHashSet<>();
-    private final long skipDeadlineNanos;
+    private final @Nullable SkipDeadline skipDeadline;
     private final BooleanSupplier isAbandoned;
     private long reservedBytes;
     private Runnable releaseAction = () -> {};
@@ -64,7 +66,7 @@ final class ReadRound implements ReadMemory.Requester {
             CommitPausePolicy commitPausePolicy,
             Query query,
             ReplyChannel channel,
-            long skipDeadlineNanos,
+            @Nullable SkipDeadline skipDeadline,
             BooleanSupplier isAbandoned,
             BiConsumer<Response, Runnable> callback) {
         this.services = services;
@@ -74,7 +76,7 @@ final class ReadRound implements ReadMemory.Requester {
         this.query = query;
         this.channel = channel;
         this.callback = callback;
-        this.skipDeadlineNanos = skipDeadlineNanos;
+        this.skipDeadline = skipDeadline;
         this.isAbandoned = isAbandoned;
     }
 
@@ -129,21 +131,30 @@ final class ReadRound implements ReadMemory.Requester {
         new AttemptListener().attempt.start(query.scans(), partitions, expectsSinglePartition);
     }
 
+    /** An attempt with a small reservation has no deadline, so its partitions refuse long scans. */
+    private @Nullable SkipDeadline findAttemptDeadline() {
+        if (skipDeadline == null || reservedBytes <= memory.getSmallBytes()) {
+            return null;
+        }
+        return attemptIndex < FIRST_LIMITED_ATTEMPT_INDEX
+                ? skipDeadline
+                : skipDeadline.limitTimeout(
+                        PAUSED_SKIP_TIMEOUT_NANOS >> (attemptIndex - FIRST_LIMITED_ATTEMPT_INDEX), context.getNanos());
+    }
+
     private final class AttemptListener implements ReadAttempt.Listener {
         private final long startNanos = context.getNanos();
         private final boolean isSequential = reservedBytes == ReadAttempt.SEQUENTIAL_BYTES;
+        private final @Nullable SkipDeadline attemptDeadline = findAttemptDeadline();
+        private final boolean isLong = isSequential || attemptDeadline != null;
         private final NodePartitionAccess access = new NodePartitionAccess(
                 services,
                 query.coordinatorArc(),
                 query.root(),
                 context.random().nextLong(),
-                commitPausePolicy.getPauseNanos(attemptIndex, isSequential),
-                attemptIndex < FIRST_LIMITED_ATTEMPT_INDEX
-                        ? skipDeadlineNanos
-                        : startNanos
-                                + Math.min(
-                                        skipDeadlineNanos - startNanos,
-                                        PAUSED_SKIP_TIMEOUT_NANOS >> (attemptIndex - FIRST_LIMITED_ATTEMPT_INDEX)));
+                commitPausePolicy.getPauseNanos(attemptIndex, isLong),
+                attemptDeadline,
+                isSequential);
         private final ReadAttempt attempt = new ReadAttempt(access, reservedBytes, this);
 
         @Override
@@ -189,7 +200,7 @@ final class ReadRound implements ReadMemory.Requester {
         }
 
         private void recordDuration() {
-            if (!isSequential) {
+            if (!isLong) {
                 commitPausePolicy.recordAttempt(context.getNanos() - startNanos);
             }
         }

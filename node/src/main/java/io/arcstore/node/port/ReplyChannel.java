@@ -23,11 +23,6 @@ public interface ReplyChannel {
         return DEFAULT_READ_TIMEOUT_NANOS;
     }
 
-    /** Returns how long a read may skip deeper documents before it answers with a cursor. */
-    default long getSkipTimeoutNanos() {
-        return getReadTimeoutNanos() / 2;
-    }
-
     /** Returns the time of the clock to which the deadlines of writes on this channel refer, or 0 if it has none. */
     default long getClockMillis() {
         return 0;

@@ -195,8 +195,10 @@ public final class ArcScanner {
         }
 
         private boolean isSkipTimeoutExpired() {
-            return context.topology().getVersion().enabled() >= ScanResult.Suspension.FORMAT_VERSION
-                    && context.getNanos() - startNanos >= caller.getSkipTimeoutNanos();
+            SkipDeadline deadline = caller.findSkipDeadline();
+            return deadline != null
+                    && deadline.isExpired(context.getNanos())
+                    && context.topology().getVersion().enabled() >= ScanResult.Suspension.FORMAT_VERSION;
         }
 
         private boolean isAbandoned() {

@@ -9,6 +9,7 @@ import io.arcstore.protocol.ScanResult;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the store under growing reservations of a {@link ReadMemory}, until the results fit one. */
 public record BoundedScan(
@@ -33,9 +34,9 @@ public record BoundedScan(
             return false;
         }
 
-        /** Returns how long the scans may skip deeper documents before they end with a {@link ScanResult.Suspension}. */
-        default long getSkipTimeoutNanos() {
-            return getChannel().getSkipTimeoutNanos();
+        /** Returns when long scans end with a {@link ScanResult.Suspension}, or null if the caller accepts none. */
+        default @Nullable SkipDeadline findSkipDeadline() {
+            return null;
         }
 
         /** Returns whether writes wait for these scans, which must then end before their commit pause does. */
@@ -84,15 +85,15 @@ public record BoundedScan(
         }
     }
 
-    /** A caller that allows less than one document expects a small read, and has a slower path for the others. */
+    /** A caller without a deadline that allows less than one document expects a small read, and has a slower path for the others. */
     private void onSuspended(boolean isLong) {
         if (isLong) {
             caller.onRefused(ErrorCode.UNAVAILABLE, "has not skipped all deeper documents within the timeout in");
         } else if (caller.getChannel().getRequestClass() == RequestClass.SMALL
-                || limit.maxBytes() < ScanLimit.MAX_DOCUMENT_REPLY_BYTES) {
+                || (limit.maxBytes() < ScanLimit.MAX_DOCUMENT_REPLY_BYTES && caller.findSkipDeadline() == null)) {
             caller.onTooLarge(0);
         } else {
-            reserveAndScan(memory.getSmallBytes(), caller.isContinuation(), true);
+            reserveAndScan(Math.min(memory.getSmallBytes(), limit.maxBytes()), caller.isContinuation(), true);
         }
     }
 

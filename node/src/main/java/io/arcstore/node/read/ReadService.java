@@ -224,6 +224,11 @@ public final class ReadService {
         }
 
         @Override
+        public @Nullable SkipDeadline findSkipDeadline() {
+            return SkipDeadline.findForRead(read, startNanos);
+        }
+
+        @Override
         public void onRefused(ErrorCode code, String reason) {
             onFailed(code, reason);
         }

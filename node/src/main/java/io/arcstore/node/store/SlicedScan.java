@@ -7,6 +7,7 @@ import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreSnapshot;
+import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +34,8 @@ public final class SlicedScan {
 
     /**
      * Takes ownership of {@code snapshot}. {@code callback} gets nothing after damage, and {@link ScanOutcome.Suspended} if
-     * {@code isAbandoned} held after a slice. Once {@code isSkipTimeoutExpired} holds, a scan that uses a whole slice ends with a {@link ScanResult.Suspension}.
+     * {@code isAbandoned} held after a slice. Once {@code isSkipTimeoutExpired} holds, the unfinished scans share one last slice,
+     * and each that uses up its share ends with a {@link ScanResult.Suspension}.
      */
     public SlicedScan(
             StoreSnapshot snapshot,
@@ -51,21 +53,21 @@ public final class SlicedScan {
     }
 
     public void runScans(List<Scan> scans, ScanLimit limit) {
-        ScanLimit remaining = new ScanLimit(limit.stopBytes() - byteCount, limit.maxBytes() - byteCount);
+        runSlice(scans, limit, false);
+    }
+
+    private void runSlice(List<Scan> scans, ScanLimit limit, boolean isLast) {
+        ScanLimit remaining = subtractBytes(limit, byteCount);
         snapshot.read(
-                DamagedDataException.catchIn(
-                        view -> ScanExecutor.runSlice(view, keyPrefix, scans, remaining, sliceStepCount)),
+                DamagedDataException.catchIn(view -> isLast
+                        ? runLastSlice(view, scans, remaining)
+                        : ScanExecutor.runSlice(view, keyPrefix, scans, remaining, sliceStepCount)),
                 outcome -> {
                     if (outcome.orElse(null) instanceof ScanOutcome.Suspended slice && !isAbandoned.getAsBoolean()) {
                         addResults(slice.results());
                         selectedDocuments.addAll(slice.selectedDocuments());
                         byteCount += slice.byteCount();
-                        List<Scan> remainingScans = slice.remainingScans();
-                        if (slice.results().isEmpty() && isSkipTimeoutExpired.getAsBoolean()) {
-                            suspendScan(remainingScans.getFirst());
-                            remainingScans = remainingScans.subList(1, remainingScans.size());
-                        }
-                        runScans(remainingScans, limit);
+                        runSlice(slice.remainingScans(), limit, isSkipTimeoutExpired.getAsBoolean());
                     } else {
                         snapshot.close();
                         callback.accept(outcome.map(this::includeEarlierSlices));
@@ -73,13 +75,35 @@ public final class SlicedScan {
                 });
     }
 
-    private void suspendScan(Scan remainder) {
+    private ScanOutcome runLastSlice(StoreView view, List<Scan> scans, ScanLimit limit) {
+        List<ScanResult> lastResults = new ArrayList<>();
+        long lastByteCount = 0;
+        for (Scan scan : scans) {
+            ScanOutcome outcome = ScanExecutor.runSlice(
+                    view, keyPrefix, List.of(scan), subtractBytes(limit, lastByteCount), sliceStepCount / scans.size());
+            lastByteCount += outcome.byteCount();
+            switch (outcome) {
+                case ScanOutcome.Results(List<ScanResult> scanResults) -> lastResults.addAll(scanResults);
+                case ScanOutcome.Suspended suspended -> lastResults.add(createSuspendedResult(suspended));
+                case ScanOutcome.TooLarge _ -> {
+                    return new ScanOutcome.TooLarge(lastByteCount);
+                }
+            }
+        }
+        return new ScanOutcome.Results(lastResults);
+    }
+
+    private static ScanLimit subtractBytes(ScanLimit limit, long byteCount) {
+        return new ScanLimit(limit.stopBytes() - byteCount, limit.maxBytes() - byteCount);
+    }
+
+    private static ScanResult createSuspendedResult(ScanOutcome.Suspended suspended) {
+        Scan remainder = suspended.remainingScans().getFirst();
         Interval interval = remainder.interval();
         ScanResult.Suspension suspension = interval.isEmpty()
                 ? null
                 : new ScanResult.Suspension(remainder.isDescending() ? interval.end() : interval.start());
-        results.add(new ScanResult(selectedDocuments, suspension != null, suspension));
-        selectedDocuments = new ArrayList<>();
+        return new ScanResult(suspended.selectedDocuments(), suspension != null, suspension);
     }
 
     private ScanOutcome includeEarlierSlices(ScanOutcome last) {
@@ -96,7 +120,7 @@ public final class SlicedScan {
     private void addResults(List<ScanResult> sliceResults) {
         for (ScanResult result : sliceResults) {
             selectedDocuments.addAll(result.documents());
-            results.add(new ScanResult(selectedDocuments, result.hasMore()));
+            results.add(new ScanResult(selectedDocuments, result.hasMore(), result.suspension()));
             selectedDocuments = new ArrayList<>();
         }
     }

@@ -27,6 +27,7 @@ class SlicedScanTest {
     private static final Scan CHILDREN = new Scan(Interval.ofSubtree(RootCacheTest.encodePath("")), false, 10, 4);
 
     private final NavigableMap<Position, StoredDocument> documents = new TreeMap<>();
+    private boolean isSkipTimeoutExpired;
     private int sliceCount;
     private int openSnapshotCount;
 
@@ -54,6 +55,34 @@ class SlicedScanTest {
                     .as("seed %d", seed)
                     .isEqualTo(ScanExecutor.runScans(new MapView(documents), 0, scans, limit));
         }
+    }
+
+    @Test
+    void expiredScansEndAfterTwoSlicesAndContinueAtTheirSuspensions() {
+        isSkipTimeoutExpired = true;
+        int suspensionCount = 0;
+        for (int seed = 0; seed < 2000; seed++) {
+            Random random = new Random(seed);
+            List<Scan> scans = createDocumentsAndScans(random);
+            sliceCount = 0;
+            ScanOutcome outcome = runSlices(scans, ScanLimit.FULL_REPLY, random.nextInt(20), () -> false);
+            assertThat(sliceCount).isLessThanOrEqualTo(2);
+            for (int index = 0; index < scans.size(); index++) {
+                Scan scan = scans.get(index);
+                ScanResult result = ((ScanOutcome.Results) outcome).results().get(index);
+                if (result.suspension() != null) {
+                    suspensionCount++;
+                    ScanResult rest = filterDocuments(
+                            scan.continueAfter(result.suspension().boundary()));
+                    List<StoredDocument> all = Stream.concat(result.documents().stream(), rest.documents().stream())
+                            .toList();
+                    result = new ScanResult(
+                            all.stream().limit(scan.limit()).toList(), rest.hasMore() || all.size() > scan.limit());
+                }
+                assertThat(result).as("seed %d", seed).isEqualTo(filterDocuments(scan));
+            }
+        }
+        assertThat(suspensionCount).isGreaterThan(100);
     }
 
     @Test
@@ -123,7 +152,8 @@ class SlicedScanTest {
                 openSnapshotCount--;
             }
         };
-        new SlicedScan(snapshot, 0, stepCount, isAbandoned, () -> false, outcomes::add).runScans(scans, limit);
+        new SlicedScan(snapshot, 0, stepCount, isAbandoned, () -> isSkipTimeoutExpired, outcomes::add)
+                .runScans(scans, limit);
         assertThat(openSnapshotCount).isZero();
         assertThat(outcomes).hasSize(1);
         return outcomes.getFirst().orElseThrow();

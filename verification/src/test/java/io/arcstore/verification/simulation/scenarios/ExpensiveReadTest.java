@@ -3,7 +3,12 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
 import io.arcstore.routing.Page;
 import io.arcstore.routing.Subring;
 import io.arcstore.verification.history.Mutation;
@@ -17,6 +22,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads that need much memory or many slices. A small reply has 16 KiB here, a medium one 128 KiB, and a slice 256 steps. */
 class ExpensiveReadTest extends Scenario {
@@ -80,12 +87,104 @@ class ExpensiveReadTest extends Scenario {
     @ParameterizedTest
     @CsvSource({"false, UNSPLIT", "true, UNSPLIT", "false, RANGES", "true, RANGES", "false, STRIPES", "true, STRIPES"})
     void cursorsOfAShallowReadYieldEachChildOnce(boolean isDescending, Layout layout) {
+        storeDeepDocuments(layout, 30_000);
+        addDiskLatency(20 * MILLISECOND);
+        assertThat(readChildren(isDescending, null).subrings().getFirst().documents())
+                .as("a read that fits its timeout")
+                .hasSize(31);
+        addDiskLatency(100 * MILLISECOND);
+
+        List<Page> pages = new ArrayList<>(List.of(readChildren(isDescending, null)));
+        while (pages.getLast().subrings().getFirst().cursor() != null) {
+            assertThat(pages).hasSizeLessThan(40);
+            pages.add(readChildren(
+                    isDescending, pages.getLast().subrings().getFirst().cursor()));
+        }
+
+        List<String> children = IntStream.rangeClosed(0, 30)
+                .mapToObj(index -> ORDERS + "/" + 997 * index)
+                .toList();
+        assertThat(pages)
+                .hasSizeGreaterThan(1)
+                .flatMap(page -> page.subrings().getFirst().documents())
+                .map(document -> document.getCoordinate().toString())
+                .isEqualTo(isDescending ? children.reversed() : children);
+        // The final check reads at most 10,000 documents of a root.
+        client.write(List.of(Mutation.deleteRecursive(ORDERS))).awaitValue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 100})
+    void manyShallowSubringsOfAWrittenSplitRootGetCursors(int subringCount) {
+        storeDeepDocuments(Layout.STRIPES, 10_000);
+        addDiskLatency(20 * MILLISECOND);
+
+        CompletableFuture<Page> page = startRead(IntStream.range(0, subringCount)
+                .mapToObj(index -> new Subring("", 1, 100, true, Integer.toString(index), null, null))
+                .toList());
+        for (int id = 1; !page.isDone(); id++) {
+            client.put(ORDERS + "/" + id + "/detail", NEW_VALUE);
+            cluster.runFor(20 * MILLISECOND);
+        }
+
+        assertThat(page.join().subrings()).hasSize(subringCount).allMatch(subring -> subring.cursor() != null);
+    }
+
+    @Test
+    void concurrentShallowReadsOfASplitRootAreAllAnswered() {
+        storeDeepDocuments(Layout.STRIPES, 10_000);
+        addDiskLatency(100 * MILLISECOND);
+
+        List<CompletableFuture<Page>> pages = IntStream.range(0, 4)
+                .mapToObj(index -> startRead(List.of(new Subring("", 1, 100 + index, false, null, null, null))))
+                .toList();
+
+        cluster.waitUntil("all reads have ended", () -> pages.stream().allMatch(CompletableFuture::isDone));
+        assertThat(pages).noneMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
+    void shallowReadThatNeedsMostOfItsTimeoutHasNoCursor() {
+        storeDeepDocuments(Layout.UNSPLIT, 10_000);
+        addDiskLatency(90 * MILLISECOND);
+        long startNanos = getNanos();
+
+        Page page = readChildren(false, null);
+
+        assertThat(page.subrings().getFirst().cursor()).isNull();
+        assertThat(getNanos() - startNanos).isGreaterThan(3000 * MILLISECOND);
+    }
+
+    /** A client of 0.3.0 states no remaining timeout, and cannot decode a suspension. */
+    @ParameterizedTest
+    @EnumSource
+    void readOfAnOlderClientIsNeverSuspended(Layout layout) {
+        storeDeepDocuments(layout, 10_000);
+        addDiskLatency(70 * MILLISECOND);
+        Arc arc = inspector.getArc(ROOT);
+        Scan children = new Scan(Interval.ofSubtree(inspector.getPosition(ORDERS)), false, 100, 4);
+        long startNanos = getNanos();
+
+        Response response = callNode(
+                "n1", new Request.Read(arc.id(), arc.getEpoch(), inspector.getPosition(ROOT), List.of(children)));
+
+        assertThat(response.requireType(Response.ReadResult.class).results())
+                .singleElement()
+                .satisfies(result -> {
+                    assertThat(result.suspension()).isNull();
+                    assertThat(result.documents()).hasSize(11);
+                });
+        assertThat(getNanos() - startNanos).isGreaterThan(2500 * MILLISECOND);
+    }
+
+    /** Only every 997th order has a document of its own. */
+    private void storeDeepDocuments(Layout layout, int orderCount) {
         if (layout == Layout.STRIPES) {
             cluster.getOperator().requestStripeSplit(ORDERS, 4).awaitValue();
             cluster.awaitHealthy();
             client.getProcess().getRouter().adoptTopology(cluster.getTopology());
         }
-        for (int start = 0; start < 10_000; start += 1000) {
+        for (int start = 0; start < orderCount; start += 1000) {
             client.write(IntStream.range(start, start + 1000)
                             .mapToObj(
                                     id -> Mutation.put(ORDERS + "/" + id + (id % 997 == 0 ? "" : "/detail"), OLD_VALUE))
@@ -96,38 +195,21 @@ class ExpensiveReadTest extends Scenario {
             splitBefore(ORDERS + "/4985");
             cluster.awaitHealthy();
         }
-        addDiskLatency(20 * MILLISECOND);
-        assertThat(readChildren(isDescending, null).subrings().getFirst().documents())
-                .as("a read that fits its timeout")
-                .hasSize(11);
-        addDiskLatency(100 * MILLISECOND);
+    }
 
-        List<Page> pages = new ArrayList<>(List.of(readChildren(isDescending, null)));
-        while (pages.getLast().subrings().getFirst().cursor() != null) {
-            assertThat(pages).hasSizeLessThan(40);
-            pages.add(readChildren(
-                    isDescending, pages.getLast().subrings().getFirst().cursor()));
-        }
-
-        List<String> children = IntStream.rangeClosed(0, 10)
-                .mapToObj(index -> ORDERS + "/" + 997 * index)
-                .toList();
-        assertThat(pages)
-                .hasSizeGreaterThan(1)
-                .flatMap(page -> page.subrings().getFirst().documents())
-                .map(document -> document.getCoordinate().toString())
-                .isEqualTo(isDescending ? children.reversed() : children);
+    private Page readChildren(boolean isDescending, String cursor) {
+        CompletableFuture<Page> page = startRead(List.of(new Subring("", 1, 100, isDescending, null, null, cursor)));
+        cluster.waitUntil("the page", page::isDone);
+        return page.join();
     }
 
     /** Bypasses the history, which cannot express a cursor that follows no document. */
-    private Page readChildren(boolean isDescending, String cursor) {
+    private CompletableFuture<Page> startRead(List<Subring> subrings) {
         CompletableFuture<Page> page = new CompletableFuture<>();
-        Subring children = new Subring("", 1, 100, isDescending, null, null, cursor);
         client.getProcess()
                 .getRouter()
-                .read(ORDERS, List.of(children), 5000 * MILLISECOND, page::complete, page::completeExceptionally);
-        cluster.waitUntil("the page", page::isDone);
-        return page.join();
+                .read(ORDERS, subrings, 5000 * MILLISECOND, page::complete, page::completeExceptionally);
+        return page;
     }
 
     private void addDiskLatency(long nanos) {
