@@ -26,3 +26,11 @@ A saved file that a crash has ended within a character also no longer fails the 
 
 The tester also suspected that a node which misses `cluster recover` lets the arc start empty, and then deletes its copy. It now keeps its pending files before it answers that it has no range
 (`nodeThatMissesTheOverrideKeepsItsCopyBeforeTheArcStartsEmpty`).
+
+## A range that 0.3.0 has retained
+
+An independent review of the tests found that a failed copy of such a range was not repeated before the next restart, so a rollback after a temporarily full disk still deleted it. It is now repeated every minute
+(`failedCopyOfARangeOfRelease030IsRepeated`).
+
+A rollback to 0.2.0 before that copy is complete still deletes the range. It exists before this release first runs, so no copy can precede it. The node logs `Do not roll this node back` after each failed copy.
+`rangeOfRelease030SurvivesARollbackBeforeItsCopyIsComplete` is an expected failure.

@@ -156,6 +156,7 @@ final class RollbackCopies {
                 if (response instanceof Response.ErrorResponse error) {
                     LOGGER.error(
                             "Do not roll this node back before it has a replica of arc {}: {}", arcId, error.message());
+                    context.scheduler().schedule(RETRY_NANOS, () -> copiedArcIds.remove(arcId));
                 }
             });
         }

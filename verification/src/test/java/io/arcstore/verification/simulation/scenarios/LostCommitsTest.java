@@ -10,7 +10,6 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
-import io.arcstore.protocol.wire.Codec;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
@@ -372,20 +371,7 @@ class LostCommitsTest extends OutcomeScenario {
         cluster.runFor(3 * SECOND);
         restartThirdOwnerAfterFlush();
         storeVersionOnOwners(ClusterVersion.INITIAL);
-        editRetainedRanges(
-                "n3",
-                (key, range) -> new StoreOperation.PutMetadata(
-                        key,
-                        Codec.of(Arc.class)
-                                .encode(new Arc(
-                                        range.id(),
-                                        0,
-                                        0,
-                                        range.extent(),
-                                        List.of(),
-                                        range.fence(),
-                                        range.moveEpoch(),
-                                        0))));
+        convertRetainedRangesToRelease030("n3");
         restartThirdOwnerAfterFlush();
 
         getDisk("n3")

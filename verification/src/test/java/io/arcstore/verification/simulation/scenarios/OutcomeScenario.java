@@ -125,4 +125,12 @@ abstract class OutcomeScenario extends Scenario {
         });
         getDisk(nodeId).getStore().write(operations, () -> {});
     }
+
+    /** Release 0.3.0 stores neither the last version nor the applied index of a retained range. */
+    final void convertRetainedRangesToRelease030(String nodeId) {
+        editRetainedRanges(nodeId, (key, range) -> {
+            Arc converted = new Arc(range.id(), 0, 0, range.extent(), List.of(), range.fence(), range.moveEpoch(), 0);
+            return new StoreOperation.PutMetadata(key, Codec.of(Arc.class).encode(converted));
+        });
+    }
 }

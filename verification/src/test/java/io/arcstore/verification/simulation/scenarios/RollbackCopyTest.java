@@ -7,6 +7,7 @@ import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.Release;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
@@ -48,6 +49,29 @@ class RollbackCopyTest extends OutcomeScenario {
         startThirdOwnerAfterSplit(movesParent);
         cluster.runFor(10 * SECOND);
         restartThirdOwnerAfterFlush();
+
+        assertOverrideSavesProfile();
+    }
+
+    @Test
+    @ExpectedFailure("the saved values")
+    void rangeOfRelease030SurvivesARollbackBeforeItsCopyIsComplete() {
+        startThirdOwnerWithRangeOfRelease030();
+
+        rollBackThirdOwner();
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+        cluster.runFor(70 * SECOND);
+
+        assertOverrideSavesProfile();
+    }
+
+    @Test
+    void failedCopyOfARangeOfRelease030IsRepeated() {
+        startThirdOwnerWithRangeOfRelease030();
+
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+        cluster.runFor(70 * SECOND);
+        rollBackThirdOwner();
 
         assertOverrideSavesProfile();
     }
@@ -95,6 +119,17 @@ class RollbackCopyTest extends OutcomeScenario {
         callNode("n3", new Request.DeclareNodesLost(List.of(), true));
 
         assertThat(listSavedValues("n3")).isEmpty();
+    }
+
+    /** Afterwards n3 has a retained range without a copy, and cannot write saved files. */
+    private void startThirdOwnerWithRangeOfRelease030() {
+        startThirdOwnerAfterSplit(false);
+        cluster.runFor(10 * SECOND);
+        restartThirdOwnerAfterFlush();
+        convertRetainedRangesToRelease030("n3");
+        cluster.getNode("n3").getSavedFiles().deletePendingFiles();
+        enableUntilHealed(cluster.getNode("n3").getSavedFiles()::setFailing);
+        restartThirdOwnerAfterFlush();
     }
 
     private void startThirdOwnerAfterSplit(boolean movesParent) {
