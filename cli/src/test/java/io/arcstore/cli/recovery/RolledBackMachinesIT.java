@@ -46,6 +46,13 @@ class RolledBackMachinesIT {
             }
             startNodes(cluster, MAJORITY);
             writeRoots(cluster, "forked", ROOT_COUNT / 2);
+            for (String nodeId : MAJORITY) {
+                assertThat(cluster.readLog(nodeId).lines().filter(line -> line.contains("Recovered")))
+                        .last()
+                        .asString()
+                        .as("the watermark does not reveal the rollback")
+                        .contains("The log is current");
+            }
             cluster.signalNode("n3", "CONT");
 
             for (String nodeId : MAJORITY) {
