@@ -32,3 +32,25 @@ killed process as from a live one. They only have to precede the rerun, so `Writ
 
 **Cost.** Every `import` takes up to 10 s longer, also in `bench operations`. **Test.** `StaleWritesIT.rerunWritesOnlyAfterTheDeadlinesOfAKilledImport`. It replaces
 `killedImportWritesNothingAfterItsExit`, which asserted what cannot hold.
+
+## `restore`
+
+A review found the twin. Behind a stalling proxy, a batch of a killed `restore` overwrote a put that followed its successful rerun, although applications may write from then on.
+`restore` now uses `WriteBarrier` too, and waits before it checks that the cluster is empty. It takes up to 10 s longer, also to refuse.
+
+**Test.** `StaleWritesIT.restoreSucceedsOnlyAfterTheDeadlinesOfAKilledRestore`.
+
+## Open: other writers after a SIGKILL
+
+Behind that proxy, the batch of a killed `import` also overwrote an HTTP put that was acknowledged after the kill. The last write of any killed client or gateway can do that, until its deadline.
+The history is linearizable, because a call that never returned is concurrent with every later one. But an operator who has seen the process exit does not expect it.
+
+A node cannot drop that batch for being late: it receives the same bytes as from a live client on a slow link, whose write must succeed. These options remain, and we built none:
+
+| Option | Why not |
+|---|---|
+| Every writer waits like `import` | It cannot know of the kill, so each write would take 10 s. |
+| `import` makes each put conditional on a version that it has read | An absent document has no version, so the batch would still undo a later put and delete. |
+| The leader locks the coordinates, and asks the sender to confirm | A new write protocol, with a second round trip for every write and locks that a dead client holds. |
+
+**Test.** `KilledClientTest` is an expected failure.

@@ -6,6 +6,7 @@ import io.arcstore.cli.backup.PartTasks;
 import io.arcstore.cli.backup.VersionRange;
 import io.arcstore.cli.console.Failures;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
@@ -37,15 +38,18 @@ public final class RestoreCommand extends BackupDirectoryCommand {
     @Override
     int runCommand(ArcstoreClient client) throws IOException {
         ProgressReporter progress = new ProgressReporter("Restored");
+        WriteBarrier barrier = WriteBarrier.registerForShutdown(ClientOptions.DEFAULT_WRITE_TIMEOUT);
         RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
         Manifest manifest = getDirectory().verifyBackup(parallelism);
+        // A late batch could also arrive in a cluster that was found empty.
+        barrier.awaitPredecessorExpiry();
         if (!overwrites) {
             requireEmptyCluster(client);
         }
         requireEqualDepths(manifest.rootDepths(), rootDepths);
         VersionRange.startNewRange(client, manifest, parallelism);
         try {
-            ThrottledWriter writer = new ThrottledWriter(client::batchAsync);
+            ThrottledWriter writer = new ThrottledWriter(batch -> barrier.startWrite(() -> client.batchAsync(batch)));
             List<Long> counts = PartTasks.runWithRetries(
                     client,
                     manifest.partCount(),

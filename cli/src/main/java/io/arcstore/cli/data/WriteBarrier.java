@@ -29,7 +29,7 @@ final class WriteBarrier {
     /** Blocks until {@code writeTimeout} has passed since the creation of this barrier. */
     void awaitPredecessorExpiry() {
         if (!predecessorExpiry.isDone()) {
-            System.err.println("Waiting until the writes of any killed import have expired.");
+            System.err.println("Waiting until the writes of any killed import or restore have expired.");
             predecessorExpiry.join();
         }
     }

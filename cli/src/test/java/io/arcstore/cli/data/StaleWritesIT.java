@@ -78,6 +78,22 @@ class StaleWritesIT {
         }
     }
 
+    /** Applications write as soon as a restore succeeds, when a killed one must have no valid batch left. */
+    @Test
+    void restoreSucceedsOnlyAfterTheDeadlinesOfAKilledRestore() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 1)) {
+            String backup = directory.resolve("backup").toString();
+            cluster.run("put", PROFILE, "1").requireSuccess();
+            cluster.run("backup", backup).requireSuccess();
+            long startNanos = System.nanoTime();
+
+            cluster.run("restore", backup, "--overwrite").requireSuccess();
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .isGreaterThan(ClientOptions.DEFAULT_WRITE_TIMEOUT);
+        }
+    }
+
     private static void signalImportDuringWrite(
             TestCluster cluster, ArcstoreClient client, Consumer<ProcessHandle> signalSender) throws Exception {
         Process process =
