@@ -84,7 +84,8 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private record Upload<B>(
             Endpoint<B> endpoint,
             ApiRequest request,
-            @Nullable String authorization) {}
+            @Nullable String authorization,
+            UploadRate rate) {}
 
     HttpConnection(HttpService<B> service, Channel channel) {
         this.application = service.application;
@@ -233,7 +234,12 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         CompletableFuture<B> authentication = resolveBackend(endpoint, authorization);
         isSuspended = true;
         authentication
-                .thenApply(_ -> new Upload<>(endpoint, new ApiRequest(endpoint, head, target), authorization))
+                .thenApply(_ -> new Upload<>(
+                        endpoint,
+                        new ApiRequest(endpoint, head, target),
+                        authorization,
+                        new UploadRate(
+                                service.stallTimeout.toNanos(), System.nanoTime(), service.bodyRefusalCount.get())))
                 .whenCompleteAsync(
                         (accepted, failure) -> {
                             if (failure == null) {
@@ -275,6 +281,7 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         boolean isSmall = request.getBodyLength() + byteCount <= MAX_INLINE_BYTES;
         long limitBytes = service.maxBufferedBytes * (isSmall ? 4 : 3) / 4;
         if (chargeBytes(byteCount) > limitBytes && !current.endpoint().isPublic()) {
+            service.bodyRefusalCount.incrementAndGet();
             throw new ArcstoreException(
                     ErrorCode.OVERLOADED,
                     "the server buffers more than " + limitBytes + " bytes of request bodies; retry later");
@@ -286,6 +293,13 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
                 pinAccounts();
             }
             sendReply(handleRequest(current));
+        } else if (!current.rate()
+                .recordProgress(request.getBodyLength(), System.nanoTime(), service.bodyRefusalCount.get())) {
+            keepsAlive = false;
+            throw new ArcstoreException(
+                    ErrorCode.OVERLOADED,
+                    "the request body arrives too slowly, and other requests need its " + request.getBodyLength()
+                            + " bytes of memory; retry later");
         }
     }
 

@@ -29,6 +29,9 @@ public final class HttpService<B> {
     /** The size of all request bodies in progress. */
     final AtomicLong bufferedBytes = new AtomicLong();
 
+    /** The number of requests that were refused because {@link #bufferedBytes} exceeded its limit. */
+    final AtomicLong bodyRefusalCount = new AtomicLong();
+
     /**
      * Creates a service without connections.
      *

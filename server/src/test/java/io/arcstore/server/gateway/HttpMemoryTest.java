@@ -139,6 +139,27 @@ class HttpMemoryTest {
                 .isGreaterThan(fixture.documentText.length());
     }
 
+    @Test
+    void slowBodyIsRefusedOnlyOnceAnotherRequestLacksItsMemory() throws Exception {
+        fixture = new GatewayFixture(Duration.ofSeconds(3), 1 << 20);
+        Socket slow = openSocket(formatHead("PUT " + PATH, "Content-Length: 700000") + "1".repeat(600_000));
+        for (int index = 0; index < 70; index++) {
+            slow.getOutputStream().write('1');
+            Thread.sleep(100);
+        }
+        assertThat(slow.getInputStream().available()).isZero();
+        String document = "1".repeat(300_000);
+        assertThat(fixture.sendRequest("PUT", PATH, document).statusCode()).isEqualTo(429);
+
+        for (int index = 0; index < 100 && slow.getInputStream().available() == 0; index++) {
+            slow.getOutputStream().write('1');
+            Thread.sleep(100);
+        }
+
+        assertThat(fixture.sendRequest("PUT", PATH, document).statusCode()).isEqualTo(200);
+        assertThat(slow.getInputStream().readAllBytes()).asString(UTF_8).startsWith("HTTP/1.1 429");
+    }
+
     private void serveRequestsUntilOneSocketIsLeft() throws Exception {
         do {
             assertThat(fixture.sendRequest("PUT", PATH, "1").statusCode()).isEqualTo(200);
