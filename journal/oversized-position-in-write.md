@@ -9,9 +9,15 @@ One ended the node, and needs only a `write` token: a mutation whose position ha
 
 ## What held
 
-- Writes with 390,000 operations, also while a flood of reads made them wait in the queue.
 - A gateway with 512 MiB of heap, under concurrent bodies that were filled by one field name, number, version, coordinate, path, bound or cursor, or by tiny
   members; and under 10,000 connections with the largest heads.
 - The role that `ClientAuthorizer` requires of each request type agrees with docs/security.md. A type that it does not list needs `admin`.
 
 The search did not vary two fields at once, and used a single node that already belonged to a cluster.
+
+## Too many operations waited in the queue
+
+Behind reads that had no majority, four writes of 390,000 operations waited at once. The budget had admitted them by their frames of 5 MB, and we compute about 150 MB for their decoded form, in a heap of 216 MiB.
+The node, which held no documents, survived. `ClientSession` now refuses a read or write with over 1,000 elements before it queues it.
+
+Test: `NodeNetworkTest.requestWithTooManyOperationsIsRefusedBeforeItIsQueued`.

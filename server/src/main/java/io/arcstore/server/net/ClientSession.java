@@ -2,6 +2,7 @@ package io.arcstore.server.net;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Limits;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.port.RequestHandler;
 import io.arcstore.protocol.Request;
@@ -129,6 +130,7 @@ final class ClientSession implements Session, ReplyChannel {
         try {
             authorizer.checkRequest(request);
             version.checkRequest(request);
+            checkElementCount(request);
         } catch (ArcstoreException errorResponse) {
             shared.refusalListener().accept(request);
             reservation.release();
@@ -190,6 +192,17 @@ final class ClientSession implements Session, ReplyChannel {
             sendResponse(CALL_ID.read(bodyPrefix), TOO_MANY_REQUESTS);
         }
         return reservation;
+    }
+
+    /** The budget admits a request by its frame, and its decoded elements can take several times as much while it is queued. */
+    private static void checkElementCount(Request request) {
+        int elementCount = countElements(request);
+        if (elementCount > Limits.MAX_BATCH_OPERATIONS) {
+            throw new ArcstoreException(
+                    ErrorCode.TOO_LARGE,
+                    "the request has " + elementCount + " operations or scans; the limit is "
+                            + Limits.MAX_BATCH_OPERATIONS);
+        }
     }
 
     private static int countElements(Request request) {

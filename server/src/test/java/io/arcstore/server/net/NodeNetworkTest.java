@@ -12,6 +12,7 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Limits;
 import io.arcstore.model.Member;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
@@ -22,8 +23,10 @@ import io.arcstore.model.TokenText;
 import io.arcstore.model.planner.InitialPlacement;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
+import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.wire.Codec;
@@ -336,6 +339,19 @@ class NodeNetworkTest {
         assertThat(callNode(socket, new Request.Read(arc.id(), arc.getEpoch(), root, List.of(Scan.ofDocument(root)))))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
         assertThat(client.get("users/1").orElseThrow().getJson()).isEqualTo(json);
+    }
+
+    /** The node belongs to no cluster, so it would answer NOT_OWNER to a request that got as far as the queue. */
+    @Test
+    void requestWithTooManyOperationsIsRefusedBeforeItIsQueued() throws IOException {
+        Position root = new Position(new byte[Long.BYTES]);
+        List<Mutation> mutations = Collections.nCopies(
+                Limits.MAX_BATCH_OPERATIONS + 1,
+                new Mutation(Mutation.Kind.DELETE, root, new byte[0], Mutation.ANY_VERSION));
+
+        assertThat(callNode(
+                        openSession(), new Request.Write(1, 1, new RequestId(1, 1), 0, false, false, root, mutations)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
     }
 
     private void initializeCluster() {
