@@ -2,12 +2,17 @@ package io.arcstore.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Position;
 import io.arcstore.protocol.ManualScheduler;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.RequestClass;
+import io.arcstore.protocol.RequestId;
+import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.RequestFrame;
+import io.arcstore.protocol.wire.ResponseFrame;
 import io.arcstore.routing.Router;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
@@ -23,19 +28,18 @@ class NodeConnectionTest {
     private static final String ADDRESS = "n1:1";
 
     private final ManualScheduler scheduler = new ManualScheduler();
+    private Router router;
     private NodeConnection connection;
     private EmbeddedChannel channel;
 
     @BeforeEach
     void queueRequestBehindFullSocket() {
-        Router router = new Router(
+        router = new Router(
                 scheduler,
                 new SplittableRandom(1),
                 (address, nodeId, callId, request) -> connection.queueRequest(new RequestFrame(callId, request)),
                 List.of(ADDRESS));
-        connection = new NodeConnection(ADDRESS, new Hello.Client("secret"), router, Runnable::run, () -> {});
-        channel = new EmbeddedChannel(connection);
-        channel.writeInbound(Unpooled.wrappedBuffer(Frames.HELLO_REPLY.encode(new HelloReply.Accepted("n1", 6))));
+        openConnection(new Hello.Client("secret"));
         channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
         router.callNode(ADDRESS, new Request.GetNodeStatus(), TimeUnit.SECONDS.toNanos(3), response -> {});
     }
@@ -79,6 +83,60 @@ class NodeConnectionTest {
 
         advanceSeconds(11);
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void unansweredSmallWriteClosesItsConnectionInTimeForARetry() {
+        sendWrite(RequestClass.SMALL);
+
+        advanceSeconds(5);
+        assertThat(channel.isOpen()).isTrue();
+
+        advanceSeconds(1);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void slowWriteKeepsAConnectionThatAnswersItsHeartbeat() {
+        sendWrite(RequestClass.SMALL);
+
+        advanceSeconds(2);
+        assertThat(channel.outboundMessages()).hasSize(1);
+        receiveResponse(-1);
+
+        advanceSeconds(8);
+        assertThat(channel.isOpen()).isTrue();
+    }
+
+    @Test
+    void largeWriteKeepsASilentConnectionUntilTheResponseTimeout() {
+        sendWrite(RequestClass.LARGE);
+
+        advanceSeconds(10);
+
+        assertThat(channel.isOpen()).isTrue();
+    }
+
+    /** Replaces the connection by one with an empty socket. */
+    private void sendWrite(RequestClass requestClass) {
+        channel.close();
+        openConnection(new Hello.Client("secret", requestClass, 0, null));
+        Position root = new Position(new byte[Long.BYTES]);
+        Request write = new Request.Write(1, 1, new RequestId(1, 1), 0, false, false, root, List.of());
+        router.callNode(ADDRESS, write, TimeUnit.SECONDS.toNanos(10), response -> {});
+        assertThat(connection.getQueuedRequestCount()).isZero();
+        channel.releaseOutbound();
+    }
+
+    private void openConnection(Hello hello) {
+        connection = new NodeConnection(ADDRESS, hello, router, Runnable::run, () -> {});
+        channel = new EmbeddedChannel(connection);
+        channel.writeInbound(Unpooled.wrappedBuffer(Frames.HELLO_REPLY.encode(new HelloReply.Accepted("n1", 6))));
+    }
+
+    private void receiveResponse(long callId) {
+        channel.writeInbound(Unpooled.wrappedBuffer(
+                Frames.RESPONSE.encode(new ResponseFrame(callId, new Response.Done(), null, 0))));
     }
 
     private void advanceSeconds(int seconds) {
