@@ -54,6 +54,9 @@ class ReusedAddressTest {
     @ValueSource(strings = {TOKEN, OTHER_TOKEN})
     void clientsUseOnlyTheirOwnCluster(String otherToken) throws Exception {
         List<Member> members = TestNodes.createMembers(3);
+        // A running member would take the empty node for its emptied peer.
+        nodes.createCluster("other", List.of(members.getLast()), otherToken);
+        nodes.stopNode(members.getLast());
         nodes.createCluster("own", members, TOKEN);
         ArcstoreClient client = nodes.connectClient(members, TOKEN);
         for (int index = 0; index < ROOT_COUNT; index++) {
@@ -61,7 +64,7 @@ class ReusedAddressTest {
         }
         awaitVoters(client);
         nodes.stopNode(members.getLast());
-        nodes.createCluster("other", List.of(members.getLast()), otherToken);
+        nodes.startNode("other", members.getLast(), List.of(), otherToken).sendRequest(new Request.DescribeNode());
 
         for (int index = 0; index < ROOT_COUNT; index++) {
             assertThat(client.get("users/" + index + "/profile")).isPresent();
