@@ -15,3 +15,17 @@ We rejected refusing only the batches of split roots until a later finalization.
 **Tests.** `LostCommitsTest.partitionsAcceptBatchesOfACoordinatorThatWasRewoundBeforeTheFinalization`, `ReleasedDataIT.recoveryFinalizesTheUpgradeOnlyOnRequest`.
 
 **Cost.** A recovery ends the possibility of a rollback, and needs the new release on every surviving node and for the command.
+
+## Checked with real releases
+
+Each run had three nodes and 30 documents. No automated test has these cases.
+
+| Case | Result |
+|---|---|
+| One node is lost, two have rebooted, one of them upgraded. `recover --lost` from 0.2.0 or 0.3.0. | The earlier node accepts the override, and the arcs continue with all documents. The command of 0.3.0 exits with 1 all the same, that of 0.2.0 with 0. |
+| The same with both survivors upgraded | It is refused, and nothing changes. |
+| Then `recover --lost --finalize-upgrade` on this release | All documents, and higher versions |
+| Two nodes restart empty, and the third has missed an epoch | `finalize-upgrade` gets `UNAVAILABLE`. `recover --accept-log-loss --finalize-upgrade` continues from the third. |
+
+In the first case the override has the defects of its release. That code cannot be changed, so the guide says not to run it.
+The guide had also named only the finalization for the last case.

@@ -12,3 +12,13 @@
 entries in the logs of their arcs.
 
 **Test.** `RevocationTest`.
+
+## Open: a revocation that no surviving disk holds
+
+A review listed it as a lead. If every node that has stored a revocation is lost or rolled back, the token is valid again after `cluster recover`. That takes a majority of the controller's owners,
+and every other node that `token revoke` has reached. The command first waits for the latest epoch of any reachable node.
+
+No fix can keep just that revocation: the surviving disks equal those of a cluster in which nobody revoked the token. An override could only revoke all tokens, which would lock every application
+out of a recovered cluster. The manual tells the operator to repeat recent revocations.
+
+**Test.** `RevocationTest.revocationThatNoSurvivingDiskHoldsSurvivesAnOverride` is an expected failure.

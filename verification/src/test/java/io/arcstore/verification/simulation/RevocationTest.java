@@ -7,8 +7,10 @@ import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Role;
 import io.arcstore.model.TokenText;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.Request;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.Environment;
@@ -50,6 +52,34 @@ class RevocationTest {
 
         assertThat(node.getProcess().getStatus().epoch()).isGreaterThanOrEqualTo(epoch);
         assertThat(wasUnconfirmed).isTrue();
+    }
+
+    /** No disk records the revocation, so only revoking every token at each override could keep it. */
+    @Test
+    @ExpectedFailure("the tokens in force after the override")
+    void revocationThatNoSurvivingDiskHoldsSurvivesAnOverride() {
+        commitChange(
+                new ControllerRequest.CreateToken(new AccessToken("leaked", DIGEST, Role.WRITE, List.of(), false)));
+        cluster.runFor(60 * SECOND);
+        List<Runnable> restorations = cluster.getNodes().stream()
+                .map(SimulatedNode::killAndSnapshotMachine)
+                .toList();
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.awaitHealthy();
+        commitChange(new ControllerRequest.RevokeToken(DIGEST));
+
+        restorations.forEach(Runnable::run);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        cluster.getNodeIds()
+                .forEach(nodeId -> cluster.getOperator().callNode(nodeId, new Request.DeclareNodesLost(List.of())));
+        cluster.waitUntil(
+                "the override is recorded",
+                () -> cluster.getTopology().getCluster().findLastOverride() != null);
+
+        assertThat(cluster.getTopology().getCluster().tokens())
+                .as("the tokens in force after the override")
+                .allMatch(AccessToken::isRevoked);
     }
 
     private long commitChange(ControllerRequest request) {
