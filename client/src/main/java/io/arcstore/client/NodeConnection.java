@@ -53,6 +53,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final int OUTPUT_BUFFER_BYTES = 16 << 10;
 
+    /** A channel counts a buffer as pending until all of it is sent, so only slices show the progress of a large request. */
+    private static final int OUTPUT_SLICE_BYTES = 64 << 10;
+
     /** The call ids of a router are not negative. */
     private static final RequestFrame CLUSTER_QUERY = new RequestFrame(-1, new Request.GetTopology(Long.MAX_VALUE));
 
@@ -73,6 +76,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private int silentTicks;
     private int idleTicks;
     private int smallWriteTicks;
+    private long lastBacklogBytes;
     private boolean isAwaitingInput;
     private boolean hasUnansweredSmallWrite;
     private boolean isAccepted;
@@ -103,6 +107,12 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Counts one tick, which is one second, and releases the requests of ended calls. */
     void checkTimeout() {
         queuedRequests.removeIf(frame -> !router.isRequestNeeded(frame.callId()));
+        // The node cannot answer a request before it has all of it.
+        long backlogBytes = channel == null ? 0 : channel.bytesBeforeWritable();
+        if (isAccepted && backlogBytes < lastBacklogBytes) {
+            silentTicks = 0;
+        }
+        lastBacklogBytes = backlogBytes;
         if (!isAccepted && ++silentTicks > HANDSHAKE_TIMEOUT_TICKS) {
             close("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
         } else if ((isAwaitingInput || isSocketFull()) && ++silentTicks > RESPONSE_TIMEOUT_TICKS) {
@@ -305,6 +315,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
                             && client.requestClass() == RequestClass.SMALL;
                     isAwaitingInput = true;
                 }
+            }
+            while (output.readableBytes() > OUTPUT_SLICE_BYTES) {
+                channel.write(output.readRetainedSlice(OUTPUT_SLICE_BYTES), channel.voidPromise());
             }
             channel.write(output, channel.voidPromise());
         }

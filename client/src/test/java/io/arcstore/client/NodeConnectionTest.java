@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Position;
 import io.arcstore.protocol.ManualScheduler;
+import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.RequestId;
@@ -16,6 +17,7 @@ import io.arcstore.protocol.wire.ResponseFrame;
 import io.arcstore.routing.Router;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -117,6 +119,31 @@ class NodeConnectionTest {
         assertThat(channel.isOpen()).isTrue();
     }
 
+    @Test
+    void uploadKeepsItsConnectionWhileItProgresses() {
+        channel.close();
+        openConnection(new Hello.Client("secret", RequestClass.LARGE, 0, null), new StalledChannel());
+        Position root = new Position(new byte[Long.BYTES]);
+        Mutation put = new Mutation(Mutation.Kind.PUT, root, new byte[4 << 20], Mutation.ANY_VERSION);
+        Request write = new Request.Write(1, 1, new RequestId(1, 1), 0, false, false, root, List.of(put));
+        router.callNode(ADDRESS, write, TimeUnit.SECONDS.toNanos(60), response -> {});
+
+        for (int second = 0; second < 20; second++) {
+            channel.unsafe().outboundBuffer().removeBytes(100_000);
+            advanceSeconds(1);
+        }
+        assertThat(channel.isOpen()).isTrue();
+
+        advanceSeconds(11);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    /** Sends nothing by itself. */
+    private static final class StalledChannel extends EmbeddedChannel {
+        @Override
+        protected void doWrite(ChannelOutboundBuffer buffer) {}
+    }
+
     /** Replaces the connection by one with an empty socket. */
     private void sendWrite(RequestClass requestClass) {
         channel.close();
@@ -129,8 +156,13 @@ class NodeConnectionTest {
     }
 
     private void openConnection(Hello hello) {
+        openConnection(hello, new EmbeddedChannel());
+    }
+
+    private void openConnection(Hello hello, EmbeddedChannel newChannel) {
         connection = new NodeConnection(ADDRESS, hello, router, Runnable::run, () -> {});
-        channel = new EmbeddedChannel(connection);
+        channel = newChannel;
+        channel.pipeline().addLast(connection).fireChannelActive();
         channel.writeInbound(Unpooled.wrappedBuffer(Frames.HELLO_REPLY.encode(new HelloReply.Accepted("n1", 6))));
     }
 
