@@ -65,7 +65,7 @@ public final class ScrubCommand extends AdminCommand {
                                     .collect(Collectors.joining(", "))
                             + ". They read a lost document and no log has their outcome, so they had no effect, even if they were acknowledged."
                             + " They are among the records of the saved files 'writes-*', 'edits-*' and 'superseded-*', newest first."
-                            + " To apply one, run 'arcstore import' on its puts, and repeat its patches and deletes; see docs/damage.md.");
+                            + " To apply them, repeat the deletes, run 'arcstore import' on the puts, and then repeat the patches; see docs/damage.md.");
         }
         if (!report.unrepairableArcIds().isEmpty()) {
             lines.add(

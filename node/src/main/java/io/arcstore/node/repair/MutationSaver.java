@@ -14,7 +14,8 @@ import java.util.List;
 /**
  * Saves logged mutations of one arc, newest first. The file "writes" gets the last put of each coordinate that no later mutation
  * deletes. The file "edits" gets the patches and deletes, which {@code import} cannot express. The file "superseded" gets all other
- * mutations, since the write that supersedes one may have been refused.
+ * mutations, since the write that supersedes one may have been refused. The deletes, then the puts and then the patches have the
+ * effect of all mutations in log order.
  */
 final class MutationSaver {
     private final SavedFiles files;

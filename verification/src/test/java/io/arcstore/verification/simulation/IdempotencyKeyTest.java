@@ -194,7 +194,7 @@ class IdempotencyKeyTest {
         splitAt("sellers/1/orders/50");
         MessageHold entries =
                 cluster.getNetwork().holdMessages(envelope -> envelope.message() instanceof PeerMessage.Consensus);
-        startBatch("earlier key", "0");
+        CompletableFuture<Object> earlierCall = startBatch("earlier key", "0");
         cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
 
         List<CompletableFuture<Object>> calls = IntStream.range(0, 6)
@@ -203,6 +203,7 @@ class IdempotencyKeyTest {
         cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
         entries.release();
 
+        assertThat(awaitResult(earlierCall)).isInstanceOf(Long.class);
         assertThat(calls.stream().map(this::awaitResult).filter(result -> result != ErrorCode.INVALID_REQUEST))
                 .singleElement()
                 .isInstanceOf(Long.class);
