@@ -16,6 +16,10 @@ For an ordinary read without an answer, the client lists all owners of the arcs 
 Test: `ReadContactsTest.pageListsTheNodesThatAnAbandonedCoordinatorCalled`.
 The same holds for a tentative read, which its reader may confirm with any voter: `ReportedNodesTest.unansweredTentativeReadListsAllOwners`.
 
+That list was too long for the scan of a client, which is hedged often: `MaximumLoadIT` saw a page name an owner whose counters had not changed. Such a scan now probes no voter, so the client lists only
+its receiver and the leader to which it may be forwarded. **Cost.** A follower that scans instead of a late leader no longer catches up first, so its attempt conflicts more often.
+An owner that has just become the leader, unknown to the client, can be missing. Tests: `ReadContactsTest.pageWithAnUnansweredScanListsNoOwnerThatTookNoPart` and `followerThatScansInsteadOfItsLeaderProbesNoVoter`.
+
 ## A cursor page contacted a node that owned nothing of its coordinate
 
 An independent tester saw this in the nodes' counters. Only the partition with the root's position coordinated reads. From format version 6 the client takes the one with the position

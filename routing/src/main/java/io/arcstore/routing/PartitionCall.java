@@ -72,6 +72,20 @@ final class PartitionCall extends ReadCall {
                 : 0;
     }
 
+    /** A scan probes no voter. Its receiver can only forward it to the leader. */
+    @Override
+    void recordUnansweredAttempt(Attempt attempt) {
+        String leaderId = context.table().getRoute(partition).leader;
+        if (step.kind() != PartitionStep.Kind.SCAN || (step.needsLeader() && leaderId == null)) {
+            super.recordUnansweredAttempt(attempt);
+            return;
+        }
+        recordContact(attempt.peer);
+        if (step.needsLeader()) {
+            recordNode(leaderId);
+        }
+    }
+
     @Override
     void complete(Arc arc, Response response) {
         if (response instanceof Response.ReadResult result

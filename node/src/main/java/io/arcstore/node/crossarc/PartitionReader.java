@@ -162,6 +162,34 @@ final class PartitionReader {
             return false;
         }
 
+        /** A scan probes no voter, so that a client without its answer still knows which nodes took part. */
+        @Override
+        void awaitReadableState() {
+            if (step.kind() != PartitionStep.Kind.SCAN) {
+                super.awaitReadableState();
+            } else if (isLocked()) {
+                getReplica().await(() -> !isLocked(), getDeadlineNanos(), this::scanIfUnlocked);
+            } else {
+                scanIfUnlocked();
+            }
+        }
+
+        private boolean isLocked() {
+            ArcStateMachine machine = getReplica().findMachine();
+            return machine != null && machine.getTransactions().isLocked(getRootHash());
+        }
+
+        private void scanIfUnlocked() {
+            ArcStateMachine machine = getReplica().findMachine();
+            if (machine == null) {
+                onFailed(ErrorCode.NOT_OWNER, "has no replica of");
+            } else if (isLocked()) {
+                onFailed(ErrorCode.UNAVAILABLE, "awaits the end of a transaction in");
+            } else {
+                onPassed(machine);
+            }
+        }
+
         @Override
         Response createResult(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
             long version = step.kind() == PartitionStep.Kind.VALIDATE && getLeaderTerm() != 0
@@ -214,8 +242,8 @@ final class PartitionReader {
         }
 
         /**
-         * A scan that {@code isValidatedLater} needs no barrier: if this state is stale, the validation finds a later version. A
-         * follower that stands in for a pausing leader still catches up first, because that partition is being written.
+         * A scan that {@code isValidatedLater} needs no barrier: if this state is stale, the validation finds a later version. In
+         * a read that a node coordinates, a follower that stands in for a pausing leader still catches up first, because that partition is being written.
          */
         private void startBarrier(boolean isValidatedLater) {
             ArcStateMachine machine = getReplica().findMachine();
@@ -224,8 +252,17 @@ final class PartitionReader {
                     && (read.commitPauseNanos() == 0 || getReplica().getRaft().isEstablishedLeader())) {
                 onPassed(machine);
             } else {
-                confirmer.confirm(this);
+                awaitReadableState();
             }
+        }
+
+        /** Ends with {@link #onPassed} or {@link #onFailed}. */
+        void awaitReadableState() {
+            confirmer.confirm(this);
+        }
+
+        final long getDeadlineNanos() {
+            return startNanos + ReadConfirmer.TIMEOUT_NANOS;
         }
 
         Response createResult(ArcStateMachine machine, long lastVersion, List<ScanResult> results) {
@@ -344,7 +381,7 @@ final class PartitionReader {
 
         private void restartBarrier() {
             commitPauses.release(read.arcId(), read.commitPauseId());
-            confirmer.confirm(this);
+            awaitReadableState();
         }
 
         private boolean isCurrent(ArcStateMachine machine) {

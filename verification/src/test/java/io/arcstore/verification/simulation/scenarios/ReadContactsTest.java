@@ -1,14 +1,21 @@
 package io.arcstore.verification.simulation.scenarios;
 
+import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Arc;
+import io.arcstore.protocol.PartitionStep;
 import io.arcstore.protocol.PeerMessage;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +51,49 @@ class ReadContactsTest extends Scenario {
                 .toList());
 
         assertThat(read.awaitValue().nodes()).as("nodes of the page").contains(scanningNodeId);
+    }
+
+    @Test
+    void pageWithAnUnansweredScanListsNoOwnerThatTookNoPart() {
+        createRemotePartition();
+        partitionHosts(List.of(client.getId()), List.of("n6"));
+        for (int index = 0; index < 10; index++) {
+            client.read(PAGE).awaitValue();
+            cluster.runFor(100 * MILLISECOND);
+        }
+        AtomicBoolean isHeld = new AtomicBoolean();
+        holdMessages(envelope -> OTHER_NODES.contains(envelope.senderId())
+                && envelope.message() instanceof Response.ReadResult
+                && !isHeld.getAndSet(true));
+        long requestCount = getCounter("n6", "reads") + getCounter("n6", "read_confirmations");
+
+        Page page = client.read(PAGE).awaitValue();
+
+        assertThat(isHeld).isTrue();
+        assertThat(getCounter("n6", "reads") + getCounter("n6", "read_confirmations"))
+                .isEqualTo(requestCount);
+        assertThat(page.nodes()).contains("n4", "n5").doesNotContain("n6");
+    }
+
+    /** Its client could not list a probed voter if it abandoned the scan. */
+    @Test
+    void followerThatScansInsteadOfItsLeaderProbesNoVoter() {
+        splitBefore(PROFILE);
+        cluster.awaitHealthy();
+        Arc arc = inspector.getArc(BILLING);
+        String followerId = OWNERS.stream()
+                .filter(nodeId -> !nodeId.equals(inspector.findLeader(arc.id())))
+                .findFirst()
+                .orElseThrow();
+        holdMessages(envelope -> hasCall(envelope, Request.Read.class));
+        PartitionStep step =
+                new PartitionStep(PartitionStep.Kind.SCAN, arc.splitEpoch(), 1, 8 * MILLISECOND, 0, 1 << 20, true);
+        List<Scan> scans = List.of(Scan.ofDocument(inspector.getPosition(BILLING)));
+
+        Response response = callNode(
+                followerId, new Request.Read(arc.id(), arc.getEpoch(), inspector.getPosition(ROOT), scans, step));
+
+        assertThat(response.requireType(Response.ReadResult.class).nodes()).isSubsetOf(followerId);
     }
 
     @Test
