@@ -1,6 +1,6 @@
 # The proof against a fork was guessed or forgotten
 
-**Found by** independent testers on real processes, after [the previous change](guessed-order-of-histories.md). The last two rows come from reading the code.
+**Found by** independent testers on real processes, after [the previous change](guessed-order-of-histories.md). The last three rows come from reading the code.
 
 **Invariant.** A divergent history stops a node until an override or a proof has answered it. Only such an answer quarantines a store or moves a client.
 
@@ -12,6 +12,7 @@
 | One start of a removed node with an earlier override stopped the cluster. | Two overrides always made both sides wait. | A history with its own override ignores a node that it has removed, unless the removal is mutual. |
 | A gateway that had seen an override under a fast clock stopped the cluster after each later one. | The epochs after an override came from the wall clock alone. | An override also skips every epoch in the evidence that the controller's leader has. |
 | `node remove` on a fork could quarantine the nodes to which the valid controller had moved. | Any removal of a majority of the owners counted as proof. | It counts for the owners from before the fork, or if the remover went on without a recovery and moved its controller. |
+| A grown fork of snapshots could quarantine nodes that had joined the valid history later. | Their controller counted as handed over. | The rival must list them, as members or as removed. |
 | A fork waited for the owners in an outdated topology of its rival. | It kept the first topology. | A later one with other owners replaces it. No test covers this. |
 
 A node of the valid history gets the proof from the frames of the fork's owners, or from the report that a node sends before it quarantines its stores. That report needs `admin`.
@@ -34,7 +35,7 @@ Release 0.3.0 served in both. A restart of the gateway answers nothing, so the s
 - Before the finalization, a proof is only in the memory of the members. The fork's clients then need a restart, and stop a member that has restarted since.
 - If every member that knows a proof restarts while the controller waits for a late node of the fork, that node needs an empty data directory.
 - Of two overrides, a client's report stops only the one with the lower epoch. The clocks decide that if the later override had no evidence of the earlier one.
-- Snapshots of whole machines record no recovery, so the start of their fork is unknown. If both sides move the controller, the valid side then has a power cut, and the fork moved later, the valid side can still count as the fork.
+- Snapshots of whole machines record no recovery, so the start of their fork is unknown. The valid side can still count as the fork if it moves its controller among the common members and has a power cut, and the fork moves its own to other nodes in a later epoch.
 
 **Cost.** One epoch and about 60 bytes of topology per proven fork. A client of a fork that never met the valid history now also stops one whose controller has moved.
 

@@ -75,6 +75,10 @@ public final class HistoryConflicts {
             return hasOriginalOwners || (forkEpoch < rivalForkEpoch && forkEpoch <= rivalController.moveEpoch());
         }
         return hasOriginalOwners
+                && hasMajority(
+                        controller,
+                        nodeId -> rival.findMember(nodeId) != null
+                                || rival.getCluster().removedNodeIds().contains(nodeId))
                 && hasMajority(rivalController, nodeId -> !controller.owners().contains(nodeId))
                 && hasMajority(controller, witnessIds::contains);
     }

@@ -73,6 +73,13 @@ class HistoryConflictsTest {
     }
 
     @Test
+    void forkOfSnapshotsTakesNoControllerFromNodesThatItHasNeverListed() {
+        assertBothWait(
+                createTopology(NEW_NODES, 4, List.of(), new Recovery(6, 100, 1, 5000, false)),
+                createTopology(List.of("n1", "n7", "n8"), 5, List.of()));
+    }
+
+    @Test
     void onlyARecordedProofAnswersTheReportOfAFork() {
         Topology fork = createTopology(List.of("n1"), 1, List.of(), RECOVERY);
         Topology grown = createTopology(OLD_NODES, 4, List.of());
@@ -113,7 +120,9 @@ class HistoryConflictsTest {
 
     private static Topology createTopology(
             List<String> ownerIds, long moveEpoch, List<String> removedNodeIds, Recovery... recoveries) {
-        List<Member> members = ownerIds.stream()
+        List<Member> members = Stream.concat(OLD_NODES.stream(), ownerIds.stream())
+                .distinct()
+                .filter(id -> !removedNodeIds.contains(id))
                 .map(id -> new Member(id, id + ":7000", id, id, 1, false))
                 .toList();
         ClusterState cluster = new ClusterState(1, ClusterSettings.DEFAULT, members, removedNodeIds, List.of());
