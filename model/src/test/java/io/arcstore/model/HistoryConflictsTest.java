@@ -3,6 +3,7 @@ package io.arcstore.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.History.Recovery;
+import io.arcstore.model.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -77,6 +78,18 @@ class HistoryConflictsTest {
         assertBothWait(
                 createTopology(NEW_NODES, 4, List.of(), new Recovery(6, 100, 1, 5000, false)),
                 createTopology(List.of("n1", "n7", "n8"), 5, List.of()));
+    }
+
+    /** Both sides have moved the controller after a snapshot at epoch 3. A topology does not show the previous owners. */
+    @Test
+    @ExpectedFailure("the valid history is superseded")
+    void forkOfSnapshotsTakesNoControllerFromMembersThatNeverHadItThere() {
+        Topology valid = createTopology(OLD_NODES, 4, List.of(), new Recovery(6, 100, 1, 5000, false));
+        Topology fork = createTopology(NEW_NODES, 7, List.of());
+
+        assertThat(HistoryConflicts.isSuperseded(valid, fork, Set.copyOf(OLD_NODES)))
+                .as("the valid history is superseded")
+                .isFalse();
     }
 
     @Test
