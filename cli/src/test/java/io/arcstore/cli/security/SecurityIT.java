@@ -125,6 +125,11 @@ class SecurityIT {
                 .containsAll(READ_REQUESTS)
                 .contains("Write", "ReportHistory")
                 .hasSize(READ_REQUESTS.size() + 2);
+        assertThat(findUnrefusedRequests(
+                        getOptions(writeToken),
+                        ErrorCode.FORBIDDEN,
+                        request -> request instanceof Request.ReportHistory report && report.isSuperseded()))
+                .isEmpty();
         assertThat(findUnrefusedRequests(getOptions(prefixToken), ErrorCode.FORBIDDEN, _ -> true))
                 .containsExactlyInAnyOrder("CancelRead", "GetTopology", "Probe", "ResolveToken");
     }
@@ -346,6 +351,12 @@ class SecurityIT {
             ClientOptions options, ErrorCode code, Predicate<Request> isSelected) {
         try (ArcstoreClient client = ArcstoreClient.open(options)) {
             return SampleRequests.createAll().stream()
+                    // The sample sets isSuperseded, which needs another role than the report of a client.
+                    .flatMap(request -> request instanceof Request.ReportHistory report
+                            ? Stream.of(
+                                    report,
+                                    new Request.ReportHistory(report.clusterId(), report.history(), report.signature()))
+                            : Stream.of(request))
                     .filter(isSelected)
                     .filter(request -> !(client.callNode(file.seeds().getFirst(), request, TIMEOUT)
                                     instanceof Response.ErrorResponse errorResponse
