@@ -21,11 +21,13 @@ final class LeaderWait {
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(5);
 
     private final Duration stallTimeout;
+    private final List<String> lostNodeIds;
     private final Map<String, Long> receivedBytesByNodeId = new HashMap<>();
 
     /** The wait fails after {@code stallTimeout} in which no further arc got a leader, and no owner of the others received data. */
-    LeaderWait(Duration stallTimeout) {
+    LeaderWait(Duration stallTimeout, List<String> lostNodeIds) {
         this.stallTimeout = stallTimeout;
+        this.lostNodeIds = lostNodeIds;
     }
 
     void waitForLeaders(Supplier<ClusterStatus> statusSource) throws InterruptedException {
@@ -50,7 +52,7 @@ final class LeaderWait {
             } else if (nowNanos - lastProgressNanos >= stallTimeout.toNanos()) {
                 throw new ArcstoreException(
                         ErrorCode.UNAVAILABLE,
-                        describeStall(arcIds.isEmpty() ? List.of(Arc.CONTROLLER_ID) : arcIds, summary));
+                        describeStall(arcIds.isEmpty() ? List.of(Arc.CONTROLLER_ID) : arcIds, status, summary));
             }
             Thread.sleep(POLL_INTERVAL);
         }
@@ -72,7 +74,9 @@ final class LeaderWait {
         return hasReceived;
     }
 
-    private String describeStall(List<Long> arcIds, StatusSummary summary) {
+    private String describeStall(List<Long> arcIds, ClusterStatus status, StatusSummary summary) {
+        Set<Long> lossArcIds = new TreeSet<>(summary.arcsWithLogLoss());
+        lossArcIds.addAll(StatusSummary.findArcsWithoutReplica(status, lostNodeIds));
         Set<String> awaitedNodeIds = new TreeSet<>();
         summary.awaitedNodesByArc().values().forEach(awaitedNodeIds::addAll);
         return arcIds.size() + " arcs, such as arc " + arcIds.getFirst() + ", have no leader after "
@@ -80,9 +84,9 @@ final class LeaderWait {
                 + (awaitedNodeIds.isEmpty()
                         ? "see 'arcstore status'"
                         : "arcs wait for " + String.join(", ", awaitedNodeIds))
-                + (summary.arcsWithLogLoss().isEmpty()
+                + (lossArcIds.isEmpty()
                         ? ""
-                        : ". " + summary.arcsWithLogLoss().size()
+                        : ". " + lossArcIds.size()
                                 + " arcs have lost log entries or all their replicas; to continue without those, add --accept-log-loss");
     }
 

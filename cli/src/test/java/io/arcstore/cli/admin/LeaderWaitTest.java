@@ -26,7 +26,7 @@ class LeaderWaitTest {
     private static final Topology TOPOLOGY =
             Topology.create(InitialPlacement.create("test", ClusterSettings.DEFAULT, MEMBERS));
 
-    private final LeaderWait leaderWait = new LeaderWait(Duration.ofNanos(1));
+    private final LeaderWait leaderWait = new LeaderWait(Duration.ofNanos(1), List.of());
 
     @Test
     void waitFailsOnlyAfterTheCopyHasStopped() {
@@ -44,6 +44,14 @@ class LeaderWaitTest {
         assertThatThrownBy(() -> leaderWait.waitForLeaders(() -> createStatus(0)))
                 .hasMessageContaining("wait for n2, n3")
                 .hasMessageNotContaining("--accept-log-loss");
+    }
+
+    @Test
+    void failureSuggestsAcceptingTheLossOfArcsWhoseOwnersAreEmptyOrLost() {
+        LeaderWait waitWithLostNodes = new LeaderWait(Duration.ofNanos(1), List.of("n2", "n3"));
+
+        assertThatThrownBy(() -> waitWithLostNodes.waitForLeaders(() -> createStatus(0)))
+                .hasMessageContaining("--accept-log-loss");
     }
 
     private static ClusterStatus createStatus(long receivedBytes) {
