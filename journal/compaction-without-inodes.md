@@ -12,8 +12,17 @@ On a large disk the ballast holds about 400 inodes.
 
 **Test.** `FullManifestTest.compactionGetsInodesFromTheBallast`.
 
-## Open: restarts use up the remaining inodes
+## Restarts used up the remaining inodes
 
-An independent tester let another program take the inodes that a node had released for a compaction. Each restart then added tables, which took about 6 of the remaining 48.
-In three of four runs the sixth or seventh start never served. At 24 inodes, the refill takes back what the start has released, and a blocked flush gets none of those.
-Keeping more from compactions would only delay that. `FullManifestTest.firstFlushOfAStartGetsTheLastInodesOfTheBallast` is an expected failure.
+An independent tester let another program take the inodes that a node had released for a compaction. In three of four runs, the sixth or seventh start then never served.
+
+**Cause.** Each start added two tables with copies and sidecars, and compactions got none of the remaining 48 inodes to merge them. At 24, the refill took back what the start had released, and a blocked flush got none of those.
+
+**Fix.** Until the ballast is complete again, writes may use the 24 inodes that the start has released, and compactions 16 of them. That alone failed at the fifteenth start in one of three runs.
+So such a compaction also leaves the copies and sidecars of its document tables to the background. With both, four of four runs served after 24 restarts.
+
+**Cost.** Those tables have no parity until their inputs are deleted and inodes are free.
+
+**Tests.** `FullManifestTest.firstFlushOfAStartGetsTheLastInodesOfTheBallast`, `compactionGetsInodesThatTheStartHasReleased` and `compactionSucceedsWithOneInodePerTableAfterARestart`.
+
+**Limit.** A compaction needs all its outputs before it frees an input, so one of more than about 16 tables should still fail. We did not reproduce that: a store of 40 tables emptied its level 0.

@@ -122,9 +122,14 @@ final class RocksEventListener extends AbstractEventListener {
         }
         RocksDBException result = new RocksDBException(creation.getStatus());
         if (RocksErrors.hasStatus(result, Status.Code.Ok)) {
-            copies.copyTable(
-                    Path.of(creation.getFilePath()),
-                    !creation.getColumnFamilyName().equals("default"));
+            boolean isMetadata = !creation.getColumnFamilyName().equals("default");
+            if (!isMetadata
+                    && creation.getReason() == TableFileCreationReason.COMPACTION
+                    && disk.isCompactionShortOfInodes()) {
+                // As on a full disk, the copy and the sidecar follow in the background.
+                return;
+            }
+            copies.copyTable(Path.of(creation.getFilePath()), isMetadata);
             var _ = copies.writeSidecar(Path.of(creation.getFilePath()), /* isNew= */ true);
         } else if (creation.getReason() == TableFileCreationReason.FLUSH) {
             isFlushOutOfSpace = DataDisk.isOutOfSpace(result);

@@ -92,6 +92,7 @@ public final class DataDisk implements AutoCloseable {
                 computeAvailableBytes(totalBytes, fileStore.getUsableSpace(), sumFileBytes(directory.toFile()));
         ballast = new BallastFile(directory.resolve(BallastFile.NAME));
         inodeBallast = InodeBallast.of(directory);
+        inodeBallast.recordStart();
         space = measureBudget(StoreFootprint.EMPTY).toDiskSpace(false);
     }
 
@@ -215,6 +216,11 @@ public final class DataDisk implements AutoCloseable {
         } catch (IOException failure) {
             logFailure(failure);
         }
+    }
+
+    /** Returns whether a compaction uses the last inodes of the ballast, which suffice only for its tables. */
+    public synchronized boolean isCompactionShortOfInodes() {
+        return isReleasedForCompaction && inodeBallast.lacksCompactionShare();
     }
 
     /** Releases the ballast that holds temporary space. The next measurement takes back all but the headroom. */

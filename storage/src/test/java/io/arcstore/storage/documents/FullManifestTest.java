@@ -21,10 +21,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** No ballast is available, and the disk lacks the space for a flush, a compaction or a record in the manifest. */
@@ -85,19 +87,10 @@ class FullManifestTest {
         try (var _ = TmpfsMount.mount(directory, 32);
                 ModelledStore store = new ModelledStore(directory)) {
             store.writeLastLevelTable(100);
-            RocksDatabase database = store.getStore().getDatabase();
             assertThat(directory.resolve("ballast-inodes")).isNotEmptyDirectory();
             List<FileChannel> openFiles = takeFreeInodes();
 
-            Throwable failure;
-            try (CompactRangeOptions options = new CompactRangeOptions()) {
-                options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
-                int attemptCount = 0;
-                do {
-                    failure = catchThrowable(
-                            () -> database.rocks().compactRange(database.documents(), null, null, options));
-                } while (failure != null && ++attemptCount < 3);
-            }
+            Throwable failure = forceCompaction(store);
 
             for (FileChannel file : openFiles) {
                 file.close();
@@ -110,7 +103,6 @@ class FullManifestTest {
     /** Earlier restarts have left 24 inodes in the ballast, which are those for a start. */
     @Test
     @Timeout(120)
-    @ExpectedFailure("(?s)the first flush of a start.*No space left")
     void firstFlushOfAStartGetsTheLastInodesOfTheBallast() throws Exception {
         try (TmpfsMount mount = TmpfsMount.mount(directory, 32)) {
             mount.limitInodes(100);
@@ -128,6 +120,85 @@ class FullManifestTest {
                         .as("the first flush of a start")
                         .isNull();
             }
+        }
+    }
+
+    /** Another program has taken the inodes that an earlier process released for its compactions. */
+    @Test
+    @Timeout(120)
+    void compactionGetsInodesThatTheStartHasReleased() throws Exception {
+        try (TmpfsMount mount = TmpfsMount.mount(directory, 32)) {
+            mount.limitInodes(100);
+            Files.createFile(directory.resolve("ballast"));
+            Path inodeDirectory = Files.createDirectory(directory.resolve("ballast-inodes"));
+            Path tableDirectory = Files.createDirectory(directory.resolve("tables"));
+            createEmptyFiles(inodeDirectory, 48);
+            assertThatIOException().isThrownBy(() -> createEmptyFiles(directory, 100));
+            try (DataDisk disk = DataDisk.open(directory)) {
+                disk.setStorePoller(() -> StoreFootprint.EMPTY);
+                disk.setStorePoller(null);
+
+                disk.releaseForCompaction();
+
+                assertThat(catchThrowable(() -> createEmptyFiles(tableDirectory, 16)))
+                        .as("the output of the compaction")
+                        .isNull();
+                assertThat(DurableFiles.listFiles(inodeDirectory, "*")).hasSize(32);
+            }
+        }
+    }
+
+    /** The 16 inodes that a compaction then gets suffice for its tables, but not for their copies and sidecars. */
+    @Test
+    @Timeout(120)
+    void compactionSucceedsWithOneInodePerTableAfterARestart() throws Exception {
+        int documentCount = 2500;
+        try (TmpfsMount mount = TmpfsMount.mount(directory, 64)) {
+            try (ModelledStore store = new ModelledStore(directory)) {
+                store.writeLastLevelTable(documentCount);
+                assertThat(forceCompaction(store)).isNull();
+                // A table of level 0 that overlaps all others makes them the input of one compaction.
+                store.writeChanges(store.createPuts(IntStream.of(0, documentCount - 1)));
+                store.getStore().getDatabase().flushMemtables(true);
+            }
+            mount.limitInodes(500);
+            Path inodeDirectory = directory.resolve("ballast-inodes");
+            DurableFiles.deleteDirectory(inodeDirectory);
+            createEmptyFiles(Files.createDirectory(inodeDirectory), 48);
+            assertThatIOException().isThrownBy(() -> createEmptyFiles(directory, 500));
+            assertThat(DurableFiles.listFiles(directory, "*.sst")).hasSizeGreaterThan(8);
+
+            try (ModelledStore store = new ModelledStore(directory)) {
+                RocksDB rocks = store.getStore().getDatabase().rocks();
+                // The repetition of a blocked flush aborts compactions, so one attempt does not suffice.
+                for (int attempt = 0; attempt < 20 && countTopLevelTables(rocks) > 0; attempt++) {
+                    var _ = forceCompaction(store);
+                    Thread.sleep(100);
+                }
+
+                assertThat(countTopLevelTables(rocks))
+                        .as("the tables of level 0 after the restart")
+                        .isZero();
+            }
+        }
+    }
+
+    private static int countTopLevelTables(RocksDB rocks) throws RocksDBException {
+        return Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
+    }
+
+    /** Rewrites all tables of the documents, and returns the failure of the last of three attempts, or null. */
+    private static Throwable forceCompaction(ModelledStore store) {
+        RocksDatabase database = store.getStore().getDatabase();
+        try (CompactRangeOptions options = new CompactRangeOptions()) {
+            options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+            Throwable failure;
+            int attemptCount = 0;
+            do {
+                failure =
+                        catchThrowable(() -> database.rocks().compactRange(database.documents(), null, null, options));
+            } while (failure != null && ++attemptCount < 3);
+            return failure;
         }
     }
 
