@@ -2,6 +2,7 @@ package io.arcstore.verification.faults;
 
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
+import io.arcstore.model.Arc;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.SubringQuery;
 import java.time.Duration;
@@ -39,7 +40,8 @@ record LocalityCheck(ClusterObserver observer, Workload workload, Findings findi
             return;
         }
         Set<String> ownerIds = new TreeSet<>();
-        ClusterObserver.findArcs(after.topology(), root.getCoordinate()).forEach(arc -> ownerIds.addAll(arc.owners()));
+        List<Arc> arcs = ClusterObserver.findArcs(after.topology(), root.getCoordinate());
+        arcs.forEach(arc -> ownerIds.addAll(arc.owners()));
         Map<String, Long> requestCounts = getRequestCounts(after);
         getRequestCounts(before).forEach((nodeId, count) -> requestCounts.merge(nodeId, -count, Long::sum));
         requestCounts.values().removeIf(count -> count == 0);
@@ -48,7 +50,7 @@ record LocalityCheck(ClusterObserver observer, Workload workload, Findings findi
         if (pages.size() == READ_COUNT
                 && !reportedIds.isEmpty()
                 && ownerIds.containsAll(requestCounts.keySet())
-                && requestCounts.keySet().containsAll(reportedIds)) {
+                && pages.stream().allMatch(page -> isNodeListValid(page.nodes(), requestCounts.keySet(), arcs))) {
             findings.addEvidence(Promise.LOCALITY, READ_COUNT);
             pages.forEach(page -> findings.incrementCount(
                     "locality pages served by " + page.nodes().size() + " nodes"));
@@ -64,6 +66,18 @@ record LocalityCheck(ClusterObserver observer, Workload workload, Findings findi
                                     requestCounts,
                                     subtractCounters(after, before)));
         }
+    }
+
+    /**
+     * Returns whether each of {@code reportedIds} is in {@code contactedIds}, or is reported together with all owners of one of its
+     * {@code arcs}. A page lists those if an attempt on that arc was unanswered.
+     */
+    static boolean isNodeListValid(List<String> reportedIds, Set<String> contactedIds, List<Arc> arcs) {
+        return reportedIds.stream()
+                .allMatch(nodeId -> contactedIds.contains(nodeId)
+                        || arcs.stream()
+                                .anyMatch(
+                                        arc -> arc.owners().contains(nodeId) && reportedIds.containsAll(arc.owners())));
     }
 
     private List<Page> readPages(RootHistory root, List<SubringQuery> queries) {
