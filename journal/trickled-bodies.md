@@ -7,6 +7,7 @@
 **Cause.** Any byte restarted the stall timeout, and the budget of bodies refuses only new bytes.
 
 **Fix.** `UploadRate` refuses a body with 429 if it has grown by less than a sixteenth in a period of 10 s in which the budget refused a request. The same puts then succeeded after 25 s.
+The first version checked only when content arrived, and a tester then trickled the size line of a chunk. Every read of the socket now checks.
 A limit on the age of a body was rejected, because an overload would then end all slow uploads, and none would complete.
 
 **Cost.** While the budget is exhausted, a body of 16 MiB needs 100 KB/s at its end. A client with a valid token can still fill the budget by sending new bodies, since there is no quota per token.

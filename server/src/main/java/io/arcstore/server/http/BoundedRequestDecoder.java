@@ -28,7 +28,7 @@ final class BoundedRequestDecoder extends HttpRequestDecoder {
     /** The current head, its trailers or the next head, and the line buffer, which never shrinks. */
     private static final int RETAINED_HEAD_COUNT = 3;
 
-    private final Runnable onHeldBytesChanged;
+    private final Runnable onInputDecoded;
     private @Nullable ChannelHandlerContext handlerContext;
     private boolean isPaused;
     private boolean isDecoding;
@@ -38,12 +38,12 @@ final class BoundedRequestDecoder extends HttpRequestDecoder {
     private long headBytes;
     private long maxHeadBytes;
 
-    BoundedRequestDecoder(Runnable onHeldBytesChanged) {
+    BoundedRequestDecoder(Runnable onInputDecoded) {
         super(new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEAD_BYTES)
                 .setMaxHeaderSize(MAX_HEAD_BYTES)
                 .setMaxChunkSize(MAX_CHUNK_BYTES));
-        this.onHeldBytesChanged = onHeldBytesChanged;
+        this.onInputDecoded = onInputDecoded;
     }
 
     /** Returns an upper bound of the memory that the input takes beyond that of an ordinary connection. A buffer counts once it has outlived its read. */
@@ -85,7 +85,7 @@ final class BoundedRequestDecoder extends HttpRequestDecoder {
             super.channelRead(context, message);
         } finally {
             isDecoding = false;
-            onHeldBytesChanged.run();
+            onInputDecoded.run();
         }
     }
 

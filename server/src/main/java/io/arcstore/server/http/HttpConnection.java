@@ -58,7 +58,7 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final LargeReplyBudget.Reservation replyReservation;
 
-    private final BoundedRequestDecoder decoder = new BoundedRequestDecoder(this::updateSocketBufferUsage);
+    private final BoundedRequestDecoder decoder = new BoundedRequestDecoder(this::onInputDecoded);
     private final EvictingBudget.Account connectionAccount;
     private final EvictingBudget.Account socketBufferAccount;
 
@@ -293,13 +293,23 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
                 pinAccounts();
             }
             sendReply(handleRequest(current));
-        } else if (!current.rate()
-                .recordProgress(request.getBodyLength(), System.nanoTime(), service.bodyRefusalCount.get())) {
+        }
+    }
+
+    /** Runs after every read of the socket, since the bytes of a chunk's size line restart the stall timeout but add no content. */
+    private void onInputDecoded() {
+        updateSocketBufferUsage();
+        Upload<B> current = upload;
+        if (current == null) {
+            return;
+        }
+        long bodyBytes = current.request().getBodyLength();
+        if (!current.rate().recordProgress(bodyBytes, System.nanoTime(), service.bodyRefusalCount.get())) {
             keepsAlive = false;
-            throw new ArcstoreException(
+            refuseRequest(Reply.ofError(
                     ErrorCode.OVERLOADED,
-                    "the request body arrives too slowly, and other requests need its " + request.getBodyLength()
-                            + " bytes of memory; retry later");
+                    "the request body arrives too slowly, and other requests need its " + bodyBytes
+                            + " bytes of memory; retry later"));
         }
     }
 

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that hold memory of the gateway lose their connections, and others do not notice them. */
 @Timeout(90)
@@ -139,10 +141,15 @@ class HttpMemoryTest {
                 .isGreaterThan(fixture.documentText.length());
     }
 
-    @Test
-    void slowBodyIsRefusedOnlyOnceAnotherRequestLacksItsMemory() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowBodyIsRefusedOnlyOnceAnotherRequestLacksItsMemory(boolean isInChunkExtension) throws Exception {
         fixture = new GatewayFixture(Duration.ofSeconds(3), 1 << 20);
-        Socket slow = openSocket(formatHead("PUT " + PATH, "Content-Length: 700000") + "1".repeat(600_000));
+        Socket slow = openSocket(
+                isInChunkExtension
+                        ? formatHead("PUT " + PATH, "Transfer-Encoding: chunked")
+                                + "%x\r\n%s\r\n1;a=".formatted(600_000, "1".repeat(600_000))
+                        : formatHead("PUT " + PATH, "Content-Length: 700000") + "1".repeat(600_000));
         for (int index = 0; index < 70; index++) {
             slow.getOutputStream().write('1');
             Thread.sleep(100);
