@@ -6,8 +6,8 @@
 
 **Cause.** They were proposed in one group. The transaction skipped all but the first, but the leader counted each as proposed. The refusal of a key is not final, so it then reported an unknown outcome, which no later refusal can settle.
 
-**Fix.** A group ends before a write whose key it already has. That write waits outside the log, and gets the first one's result or the refusal.
+**Fix.** A group omits a write whose key an older waiting write has. That write waits outside the log, and gets the first one's result or the refusal.
 
-**Cost.** A concurrent retry through another gateway ends a group early.
+**Failed attempt.** The group first ended at such a write. A second tester repeated each of 100 batches per second after 20 ms, and only 420 of 1,500 committed.
 
-**Test.** `IdempotencyKeyTest.concurrentCrossArcBatchesThatReuseAKeyAreRefused`. Its first version also passed without the fix, since the batches did not wait for an earlier transaction, and so shared no group.
+**Test.** `IdempotencyKeyTest.concurrentCrossArcBatchesThatReuseAKeyAreRefused` and `repeatedKeysDoNotDivideAGroup`. The former's first version also passed without the fix, since the batches did not wait for an earlier transaction, and so shared no group.

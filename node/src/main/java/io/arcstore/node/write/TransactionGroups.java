@@ -5,6 +5,7 @@ import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.WorkingSet;
+import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
@@ -15,9 +16,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Proposes the cross-arc writes that wait on a coordinator arc as one transaction, oldest first. A root runs one transaction
@@ -92,6 +95,7 @@ final class TransactionGroups {
         long nowNanos = scheduler.getNanos();
         candidates.sort(
                 Comparator.comparingLong(candidate -> candidate.getArrival().getCallStartNanos() - nowNanos));
+        List<Candidate> repetitions = removeCandidates(candidates, createRepeatedKeyFilter());
         if (countMembers(candidates) < candidates.size()) {
             refuseLateCandidates(candidates, nowNanos);
         }
@@ -119,6 +123,7 @@ final class TransactionGroups {
             });
         }
         candidates.subList(members.size(), candidates.size()).forEach(Candidate::onPostponed);
+        repetitions.forEach(Candidate::onPostponed);
     }
 
     /**
@@ -126,11 +131,31 @@ final class TransactionGroups {
      * with a write that expires before the decision, which aborts the whole group.
      */
     private static void refuseLateCandidates(List<Candidate> candidates, long nowNanos) {
-        Predicate<Candidate> isLate = candidate ->
-                candidate.getProposalCount() == 0 && candidate.getArrival().hasExceededClientMaxWait(nowNanos);
-        List<Candidate> lateCandidates = candidates.stream().filter(isLate).toList();
-        candidates.removeIf(isLate);
-        lateCandidates.forEach(Candidate::onOverloaded);
+        removeCandidates(
+                        candidates,
+                        candidate -> candidate.getProposalCount() == 0
+                                && candidate.getArrival().hasExceededClientMaxWait(nowNanos))
+                .forEach(Candidate::onOverloaded);
+    }
+
+    /**
+     * Returns a filter that matches each write whose idempotency key it has seen before. A transaction skips such a write, but
+     * once it is proposed, the refusal of its key would no longer prove that it had no effect.
+     */
+    private static Predicate<Candidate> createRepeatedKeyFilter() {
+        Set<Long> keyHashes = new HashSet<>();
+        return candidate -> {
+            IdempotencyKey key = candidate.getWrite().id().key();
+            return key != null && !keyHashes.add(key.keyHash());
+        };
+    }
+
+    /** Removes and returns the {@code candidates} that match {@code filter}, which sees each once, in order. */
+    private static List<Candidate> removeCandidates(List<Candidate> candidates, Predicate<Candidate> filter) {
+        Map<Boolean, List<Candidate>> byMatch = candidates.stream().collect(Collectors.partitioningBy(filter));
+        candidates.clear();
+        candidates.addAll(Objects.requireNonNull(byMatch.get(false)));
+        return Objects.requireNonNull(byMatch.get(true));
     }
 
     /** A group ends at its first failed write, so groups shrink while their writes have to be proposed repeatedly. */
@@ -143,8 +168,6 @@ final class TransactionGroups {
         // A full participant refuses a whole group, and that refusal becomes the result of its first write.
         boolean mayAddData = DiskAdmission.addsData(first.getWrite().mutations());
         boolean mayNeedCopies = mayNeedCopies(first.getWrite());
-        Set<Long> keyHashes = new HashSet<>();
-        addKeyHash(keyHashes, first.getWrite());
         int count = 1;
         for (; count < maxCount; count++) {
             Request.Write write = candidates.get(count).getWrite();
@@ -154,20 +177,11 @@ final class TransactionGroups {
             if (byteCount > MAX_GROUP_BYTES
                     || (mayNeedCopies && mutationCount > MAX_GROUP_MUTATIONS)
                     || (!mayAddData && DiskAdmission.addsData(write.mutations()))
-                    || !addKeyHash(keyHashes, write)
                     || !write.root().equals(first.getWrite().root())) {
                 break;
             }
         }
         return count;
-    }
-
-    /**
-     * Returns false if {@code keyHashes} already has the idempotency key of {@code write}. A transaction skips such a write, but
-     * once it is proposed, the refusal of its key would no longer prove that it had no effect.
-     */
-    private static boolean addKeyHash(Set<Long> keyHashes, Request.Write write) {
-        return write.id().key() == null || keyHashes.add(write.id().key().keyHash());
     }
 
     /** Returns whether participants can get placeholders or subtree deletes for positions outside their extents. */

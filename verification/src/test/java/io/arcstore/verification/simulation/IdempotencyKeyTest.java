@@ -9,6 +9,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.node.port.NodeOptions;
 import io.arcstore.node.store.MetadataKind;
+import io.arcstore.protocol.CounterValue;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.routing.Operation;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -192,21 +194,28 @@ class IdempotencyKeyTest {
     @Test
     void concurrentCrossArcBatchesThatReuseAKeyAreRefused() {
         splitAt("sellers/1/orders/50");
-        MessageHold entries =
-                cluster.getNetwork().holdMessages(envelope -> envelope.message() instanceof PeerMessage.Consensus);
-        CompletableFuture<Object> earlierCall = startBatch("earlier key", "0");
-        cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
 
-        List<CompletableFuture<Object>> calls = IntStream.range(0, 6)
-                .mapToObj(index -> startBatch("key", Integer.toString(index)))
-                .toList();
-        cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
-        entries.release();
+        List<Object> results = writeAsGroup(6, index -> startBatch("key", Integer.toString(index)));
 
-        assertThat(awaitResult(earlierCall)).isInstanceOf(Long.class);
-        assertThat(calls.stream().map(this::awaitResult).filter(result -> result != ErrorCode.INVALID_REQUEST))
+        assertThat(results.stream().filter(result -> result != ErrorCode.INVALID_REQUEST))
                 .singleElement()
                 .isInstanceOf(Long.class);
+    }
+
+    @Test
+    void repeatedKeysDoNotDivideAGroup() {
+        splitAt("sellers/1/orders/50");
+
+        List<Object> results = writeAsGroup(20, index -> startBatch("key" + index / 2, "1"));
+
+        assertThat(results.stream().distinct()).hasSize(10).hasOnlyElementsOfType(Long.class);
+        assertThat(cluster.getNodeIds().stream()
+                        .flatMap(nodeId -> cluster.getNode(nodeId).getProcess().getStatus().counters().stream())
+                        .filter(counter -> counter.name().equals("cross_arc_transactions"))
+                        .mapToLong(CounterValue::value)
+                        .sum())
+                .as("transactions: one that delays the group, and the group")
+                .isEqualTo(2);
     }
 
     @Test
@@ -339,6 +348,20 @@ class IdempotencyKeyTest {
         List<byte[]> keys = new ArrayList<>();
         getStore(nodeId).loadMetadata((key, _) -> keys.add(key));
         return keys;
+    }
+
+    /** Starts {@code callCount} calls while an earlier transaction is open, and returns their results. */
+    private List<Object> writeAsGroup(int callCount, IntFunction<CompletableFuture<Object>> callFactory) {
+        MessageHold entries =
+                cluster.getNetwork().holdMessages(envelope -> envelope.message() instanceof PeerMessage.Consensus);
+        CompletableFuture<Object> earlierCall = startBatch("earlier key", "0");
+        cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
+        List<CompletableFuture<Object>> calls =
+                IntStream.range(0, callCount).mapToObj(callFactory).toList();
+        cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
+        entries.release();
+        assertThat(awaitResult(earlierCall)).isInstanceOf(Long.class);
+        return calls.stream().map(this::awaitResult).toList();
     }
 
     private void splitAt(String coordinate) {
