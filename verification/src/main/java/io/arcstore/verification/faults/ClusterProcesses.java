@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The processes of a local cluster, controlled only through the launcher, {@code cluster.json} and signals. */
@@ -36,9 +37,11 @@ final class ClusterProcesses implements AutoCloseable {
     private final Thread shutdownHook = new Thread(this::killAllProcesses);
     private volatile Optional<ProcessHandle> gateway = Optional.empty();
     private volatile Consumer<String> startListener = _ -> {};
+    private volatile Function<String, Path> launcherSelector;
 
     ClusterProcesses(Path launcher, Path directory, Capabilities capabilities, Findings findings) {
         this.launcher = launcher;
+        this.launcherSelector = _ -> launcher;
         this.directory = directory;
         this.capabilities = capabilities;
         this.findings = findings;
@@ -47,7 +50,14 @@ final class ClusterProcesses implements AutoCloseable {
 
     /** Starts the cluster by a command that begins with {@code prefix}. */
     void startCluster(List<String> prefix, int nodeCount, int basePort) {
+        startCluster(launcher, prefix, nodeCount, basePort);
+    }
+
+    /** The nodes also restart on the release of {@code initialLauncher}, until {@link #setLauncherSelector} is called. */
+    void startCluster(Path initialLauncher, List<String> prefix, int nodeCount, int basePort) {
+        launcherSelector = _ -> initialLauncher;
         runLauncher(
+                        initialLauncher,
                         prefix,
                         "cluster",
                         "start",
@@ -60,25 +70,25 @@ final class ClusterProcesses implements AutoCloseable {
                 .requireSuccess();
         ClusterFile file = loadClusterFile();
         gateway = ProcessHandle.of(file.gatewayPid());
-        trackNewNodes(file.nodes().stream().map(ClusterFile.Node::id).toList());
+        trackNewNodes(file.nodes().stream().map(ClusterFile.Node::id).toList(), initialLauncher);
     }
 
     /** Starts and joins one more node, and returns its id. */
     String addNode() {
         runLauncher("cluster", "add", "--nodes", "1").requireSuccess();
         String nodeId = loadClusterFile().nodes().getLast().id();
-        trackNewNodes(List.of(nodeId));
+        trackNewNodes(List.of(nodeId), launcher);
         return nodeId;
     }
 
     /** Runs {@code ./arcstore} with {@code arguments} on this cluster. */
     CommandResult runLauncher(String... arguments) {
-        return runLauncher(List.of(), arguments);
+        return runLauncher(launcher, List.of(), arguments);
     }
 
-    private CommandResult runLauncher(List<String> prefix, String... arguments) {
+    private CommandResult runLauncher(Path selectedLauncher, List<String> prefix, String... arguments) {
         List<String> command = new ArrayList<>(prefix);
-        command.add(launcher.toString());
+        command.add(selectedLauncher.toString());
         command.addAll(List.of(arguments));
         command.addAll(List.of("--directory", directory.toString()));
         return CommandResult.runCommand(command);
@@ -103,18 +113,30 @@ final class ClusterProcesses implements AutoCloseable {
         startListener = listener;
     }
 
+    /** {@code selector} gets the id of each node that is about to start, and returns the launcher for that start. */
+    void setLauncherSelector(Function<String, Path> selector) {
+        launcherSelector = selector;
+    }
+
+    /** Returns the launcher of this build. */
+    Path getLauncher() {
+        return launcher;
+    }
+
     CommandResult tryStartNode(String nodeId) {
         startListener.accept(nodeId);
+        Path nodeLauncher = launcherSelector.apply(nodeId);
         int port = getPort(nodeId);
         if (capabilities.hasFirewall() && registeredNodeIds.add(nodeId)) {
             Firewall.registerNode(port);
         }
         CommandResult result = runLauncher(
+                nodeLauncher,
                 capabilities.hasFirewall() ? Firewall.getCommandPrefix(port) : List.of(),
                 "cluster",
                 "start-node",
                 nodeId);
-        trackProcess(nodeId);
+        trackProcess(nodeId, nodeLauncher);
         return result;
     }
 
@@ -234,8 +256,8 @@ final class ClusterProcesses implements AutoCloseable {
     }
 
     /** Restarts the nodes if they need a volume, or the group id for the firewall that only {@link #tryStartNode} sets. */
-    private void trackNewNodes(List<String> nodeIds) {
-        nodeIds.forEach(this::trackProcess);
+    private void trackNewNodes(List<String> nodeIds, Path nodeLauncher) {
+        nodeIds.forEach(nodeId -> trackProcess(nodeId, nodeLauncher));
         if (!capabilities.equals(Capabilities.NONE)) {
             killNodes(nodeIds);
             if (capabilities.canMount()) {
@@ -245,9 +267,9 @@ final class ClusterProcesses implements AutoCloseable {
         }
     }
 
-    private void trackProcess(String nodeId) {
+    private void trackProcess(String nodeId, Path nodeLauncher) {
         ProcessHandle.of(getNode(nodeId).pid())
-                .filter(process -> process.info().commandLine().orElse("").contains(launcher.toString()))
+                .filter(process -> process.info().commandLine().orElse("").contains(nodeLauncher.toString()))
                 .ifPresent(process -> runningNodes.put(nodeId, process));
     }
 

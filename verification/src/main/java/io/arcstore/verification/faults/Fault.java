@@ -75,6 +75,11 @@ enum Fault {
         return category == Category.SPACE;
     }
 
+    /** Returns whether its round can end in {@code cluster recover}, which is refused during an upgrade. */
+    boolean needsFinalizedUpgrade() {
+        return this == REPLACE_DEAD_NODE;
+    }
+
     /** Returns whether the fault leaves all disks and the topology intact, so that any number of them can overlap. */
     boolean isTransient() {
         return category == Category.PROCESS || category == Category.NETWORK;

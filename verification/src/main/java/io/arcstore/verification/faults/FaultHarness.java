@@ -4,6 +4,7 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.model.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -53,6 +54,12 @@ public final class FaultHarness implements Callable<Integer> {
     private boolean writesCatalogs;
 
     @Option(
+            names = "--previous-launcher",
+            description = "Start on the release of this launcher, switch a node's release at each of its starts,"
+                    + " and finalize the upgrade at the end.")
+    private @Nullable Path previousLauncher;
+
+    @Option(
             names = "--faults",
             split = ",",
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
@@ -84,8 +91,10 @@ public final class FaultHarness implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Capabilities available = Capabilities.readSystemProperties();
-        List<Fault> enabledFaults =
-                faults.stream().filter(available::allowsFault).toList();
+        List<Fault> enabledFaults = faults.stream()
+                .filter(available::allowsFault)
+                .filter(fault -> previousLauncher == null || !fault.needsFinalizedUpgrade())
+                .toList();
         if (enabledFaults.isEmpty() || callsPerSecond <= 0 || clientCount <= 0) {
             System.err.println("expected a positive --rate and --clients, and --faults that can run; got "
                     + callsPerSecond + ", " + clientCount + " and " + enabledFaults);
@@ -96,15 +105,16 @@ public final class FaultHarness implements Callable<Integer> {
         Capabilities used =
                 new Capabilities(available.hasFirewall(), enabledFaults.stream().anyMatch(Fault::needsMount));
         try (ClusterProcesses processes = cluster.createProcesses(used, findings)) {
-            processes.startCluster(List.of(), nodeCount, cluster.getBasePort());
-            runFaults(processes, enabledFaults);
+            Path initialLauncher = previousLauncher == null ? processes.getLauncher() : previousLauncher.toRealPath();
+            processes.startCluster(initialLauncher, List.of(), nodeCount, cluster.getBasePort());
+            runFaults(processes, enabledFaults, initialLauncher);
         } catch (NoProgressException failure) {
             findings.addViolation(Promise.PROGRESS, String.valueOf(failure.getMessage()));
         }
         return findings.printReport(EnumSet.complementOf(EnumSet.of(Promise.OVERLOAD)));
     }
 
-    private void runFaults(ClusterProcesses processes, List<Fault> enabledFaults) {
+    private void runFaults(ClusterProcesses processes, List<Fault> enabledFaults, Path initialLauncher) {
         ClientOptions options = processes.getClientOptions();
         WorkloadOptions workloadOptions =
                 new WorkloadOptions(options, clientCount, usesGateway ? processes.getGateway() : null, writesCatalogs);
@@ -117,8 +127,20 @@ public final class FaultHarness implements Callable<Integer> {
             try {
                 observer.waitUntilRecovered();
                 observer.setMaxArcBytes(MAX_ARC_BYTES);
+                MixedReleases releases = previousLauncher == null
+                        ? null
+                        : new MixedReleases(processes, observer, initialLauncher, findings);
+                if (releases != null) {
+                    releases.beginUpgrade();
+                }
+                // Before format version 6, the requests of an abandoned read can continue during a locality check.
+                boolean checksLocality = releases == null;
                 new FaultSchedule(processes, observer, workload, enabledFaults, seed, findings)
-                        .runRounds(durationSeconds == null ? null : Duration.ofSeconds(durationSeconds));
+                        .runRounds(
+                                durationSeconds == null ? null : Duration.ofSeconds(durationSeconds), checksLocality);
+                if (releases != null) {
+                    releases.finalizeUpgrade();
+                }
                 processes.checkScrub();
                 Topology topology = observer.confirmTopology();
                 findings.addCount("epochs", topology.getEpoch());

@@ -51,7 +51,7 @@ final class FaultSchedule {
     }
 
     /** Runs permutations of the faults until {@code duration} has passed or, if it is null, runs one permutation. */
-    void runRounds(@Nullable Duration duration) {
+    void runRounds(@Nullable Duration duration, boolean checksLocality) {
         long startNanos = System.nanoTime();
         List<Fault> permutation = new ArrayList<>(faults);
         for (int round = 0;
@@ -69,7 +69,9 @@ final class FaultSchedule {
             observer.waitUntilRecovered();
             workload.waitUntilWritable();
             membership.destroyRemovedNodes(observer.getMemberIds());
-            new LocalityCheck(observer, workload, findings).checkLocality(random);
+            if (checksLocality) {
+                new LocalityCheck(observer, workload, findings).checkLocality(random);
+            }
         }
     }
 

@@ -21,18 +21,23 @@ final class HarnessRuns {
 
     /** Requires that no promise is violated, and that {@code furtherPromises} have evidence too. */
     static void assertRunPasses(Path directory, String faults, Promise... furtherPromises) throws IOException {
+        assertRunPasses(directory, List.of("--faults=" + faults), furtherPromises);
+    }
+
+    static void assertRunPasses(Path directory, List<String> options, Promise... furtherPromises) throws IOException {
         ByteArrayOutputStream log = new ByteArrayOutputStream();
         Findings findings = new Findings(new PrintStream(log, true, StandardCharsets.UTF_8));
 
         int exitCode;
         try (PortRange ports = PortRange.reserve()) {
+            List<String> clusterOptions = List.of(
+                    "--directory=" + directory.resolve("run"),
+                    "--base-port=" + ports.getPort(0),
+                    "--nodes=4",
+                    "--rate=500");
             exitCode = new CommandLine(new FaultHarness(findings))
-                    .execute(
-                            "--directory=" + directory.resolve("run"),
-                            "--base-port=" + ports.getPort(0),
-                            "--nodes=4",
-                            "--rate=500",
-                            "--faults=" + faults);
+                    .execute(Stream.concat(clusterOptions.stream(), options.stream())
+                            .toArray(String[]::new));
         }
 
         String report = log.toString(StandardCharsets.UTF_8);
