@@ -9,3 +9,14 @@
 The same tester saw a timeout reported as `TOO_LARGE`. `SplitRootReader` passed on a partition's refusal of its share when no time remained. It now always delegates after that refusal.
 
 **Tests.** `LargeStripedReadTest` and `PagingTest.timeoutAfterAnInternalSizeRefusalIsReportedAsUnavailable`. A first test on six nodes passed without the fix, because each stripe had a leader and a pacer of its own.
+
+## Each stripe returned a full page
+
+**Found by** an independent tester: with 16 stripes and orders of 20 KB, every read of 12 MiB sent over 490 MiB through a link of 1 Gbit/s, and timed out.
+
+**Cause.** A sequential attempt asked each stripe for its whole interval, although the earlier stripes had already shown where the page ends at the latest.
+
+**Fix.** `ScanMerger.clipScanToResult` ends the scan there. The k-th stripe then returns about 1/k of a page, so 16 return less than four pages together.
+**Cost:** such a scan no longer shows that an interval is empty, so it leads to no seal.
+
+**Test.** `ScanMergerTest.laterStripesOfALargeReadReturnNothingBeyondTheEndOfItsPage`.

@@ -37,6 +37,7 @@ public final class ReadAttempt {
 
     private final PartitionAccess access;
     private final long reservedBytes;
+    private final boolean isSequential;
     private final Listener listener;
     private final List<ScanMerger> mergers = new ArrayList<>();
     private final Map<Arc, Long> lastVersions = new LinkedHashMap<>();
@@ -75,6 +76,7 @@ public final class ReadAttempt {
     public ReadAttempt(PartitionAccess access, long reservedBytes, Listener listener) {
         this.access = access;
         this.reservedBytes = reservedBytes;
+        this.isSequential = reservedBytes == SEQUENTIAL_BYTES;
         this.listener = listener;
     }
 
@@ -91,7 +93,6 @@ public final class ReadAttempt {
     }
 
     private void readNextPartitions() {
-        boolean isSequential = reservedBytes == SEQUENTIAL_BYTES;
         long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
         Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
         for (ScanMerger merger : mergers) {
@@ -185,7 +186,7 @@ public final class ReadAttempt {
         pendingCount = readers.size();
         readers.forEach((partition, partitionMergers) -> {
             List<Scan> scans = partitionMergers.stream()
-                    .map(merger -> merger.clipScan(partition))
+                    .map(merger -> isSequential ? merger.clipScanToResult(partition) : merger.clipScan(partition))
                     .toList();
             Consumer<Response> callback = response -> {
                 acceptResponse(partition, partitionMergers, response);
@@ -219,9 +220,7 @@ public final class ReadAttempt {
     private void acceptResponse(Arc partition, List<ScanMerger> partitionMergers, Response response) {
         if (response instanceof Response.ErrorResponse errorResponse) {
             nodes.addAll(errorResponse.nodes());
-            if (errorResponse.code() == ErrorCode.TOO_LARGE
-                    && reservedBytes != SEQUENTIAL_BYTES
-                    && !partitionMergers.isEmpty()) {
+            if (errorResponse.code() == ErrorCode.TOO_LARGE && !isSequential && !partitionMergers.isEmpty()) {
                 oversizedReaders.put(partition, partitionMergers);
             } else if (refusal == null) {
                 refusal = errorResponse;
@@ -238,13 +237,14 @@ public final class ReadAttempt {
         for (int index = 0; index < partitionMergers.size(); index++) {
             ScanMerger merger = partitionMergers.get(index);
             ScanResult scanResult = result.results().get(index);
+            boolean wasClipped = isSequential && merger.isTruncated();
             if (!access.canResumeScan() || !merger.tryResumeScan(partition, scanResult)) {
                 merger.addResult(partition, scanResult);
             }
             access.recordScan(
                     partition,
                     PartitionInterval.of(partition, merger.getScan()),
-                    scanResult.documents().isEmpty() && !scanResult.hasMore());
+                    !wasClipped && scanResult.documents().isEmpty() && !scanResult.hasMore());
         }
     }
 

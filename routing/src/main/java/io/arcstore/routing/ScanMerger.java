@@ -98,6 +98,23 @@ final class ScanMerger {
         return new Scan(interval, scan.isDescending(), limit, scan.maxSegmentCount());
     }
 
+    /** Like {@link #clipScan}, without the positions beyond the end of the result. Requires that it does not {@link #endsBefore} {@code partition}. */
+    Scan clipScanToResult(Arc partition) {
+        Scan part = clipScan(partition);
+        if (truncation == null) {
+            return part;
+        }
+        Interval interval = part.interval();
+        return part.withInterval(
+                scan.isDescending()
+                        ? new Interval(Position.max(interval.start(), truncation), interval.end())
+                        : new Interval(interval.start(), Position.min(interval.end(), truncation)));
+    }
+
+    boolean isTruncated() {
+        return truncation != null;
+    }
+
     /** If {@code result} is suspended, adds it, asks for the rest of the scan in a later step, and returns true. */
     boolean tryResumeScan(Arc partition, ScanResult result) {
         if (result.suspension() == null) {

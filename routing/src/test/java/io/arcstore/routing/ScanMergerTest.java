@@ -16,6 +16,7 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.wire.ReplyBytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +27,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScanMergerTest {
     private static final RootDepths DEPTHS = RootDepths.DEFAULT;
@@ -122,7 +125,7 @@ class ScanMergerTest {
                             32))
                     .limit(3)
                     .toList();
-            LargeRead read = new LargeRead(documents, new ArrayList<>());
+            LargeRead read = new LargeRead(documents, new ArrayList<>(), new ArrayList<>());
 
             new ReadAttempt(read, ReadAttempt.SEQUENTIAL_BYTES, read).start(scans, createPartitions(), false);
 
@@ -132,15 +135,43 @@ class ScanMergerTest {
         }
     }
 
-    /** Serves an attempt from {@code documents}, and collects its {@code results}. */
-    private record LargeRead(List<StoredDocument> documents, List<ScanResult> results)
+    @ParameterizedTest
+    @CsvSource({"false, 1, 4000000", "true, 1, 4000000", "false, 10000, 20000", "true, 10000, 20000"})
+    void laterStripesOfALargeReadReturnNothingBeyondTheEndOfItsPage(
+            boolean isDescending, int limit, int documentBytes) {
+        byte[] json = new byte[documentBytes];
+        List<StoredDocument> documents = IntStream.range(0, 10_000)
+                .mapToObj(id -> new StoredDocument(encodeOrder(id), 1, json))
+                .toList();
+        List<Arc> stripes = IntStream.range(0, 16)
+                .mapToObj(index -> Arc.createInitial(
+                        1 + index,
+                        new Extent(Interval.ofDescendants(ORDERS), new Stripe(index, 16, ORDERS.bytes().length)),
+                        List.of("n1")))
+                .toList();
+        List<Scan> scans = List.of(new Scan(Interval.ofDescendants(ORDERS), isDescending, limit, 32));
+        LargeRead read = new LargeRead(documents, new ArrayList<>(), new ArrayList<>());
+
+        new ReadAttempt(read, ReadAttempt.SEQUENTIAL_BYTES, read).start(scans, stripes, false);
+
+        assertThat(describeResults(read.results()))
+                .isEqualTo(describeResults(runScans(scans, documents, ScanLimit.FULL_REPLY)));
+        assertThat(ReplyBytes.sumResults(read.partitionResults()))
+                .isLessThan(8 * ReplyBytes.sumResults(read.results()));
+    }
+
+    /** Serves an attempt from {@code documents}, and collects its {@code results} and those of its partitions. */
+    private record LargeRead(
+            List<StoredDocument> documents, List<ScanResult> results, List<ScanResult> partitionResults)
             implements PartitionAccess, ReadAttempt.Listener {
         @Override
         public void scanPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
             List<StoredDocument> held = documents.stream()
                     .filter(document -> partition.extent().contains(document.position()))
                     .toList();
-            callback.accept(new Response.PartitionResult(1, List.of(), runScans(scans, held, limit), null));
+            List<ScanResult> scanResults = runScans(scans, held, limit);
+            partitionResults.addAll(scanResults);
+            callback.accept(new Response.PartitionResult(1, List.of(), scanResults, null));
         }
 
         @Override
