@@ -165,9 +165,9 @@ public final class RaftNode {
     }
 
     public void step(String senderId, RaftMessage message) {
-        if (!(message instanceof VoteRequest request && request.isPreVote())) {
-            observeTerm(message.term());
-        }
+        // The term of a pre-vote has not begun, but the term of its last entry has had a leader.
+        observeTerm(
+                message instanceof VoteRequest request && request.isPreVote() ? request.lastTerm() : message.term());
         if (message instanceof VoteRequest request) {
             election.onVoteRequest(senderId, request);
         } else if (message instanceof VoteReply reply) {

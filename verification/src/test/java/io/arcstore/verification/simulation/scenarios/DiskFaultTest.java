@@ -38,6 +38,25 @@ class DiskFaultTest extends Scenario {
     }
 
     @Test
+    void leaderThatMissedAMoveStepsDownAlthoughAnOldDiskFollowsIt() {
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        checker.awaitConvergence();
+        DiskImage image = cluster.getNode("n2").copyDisk();
+        getLoop("n1").setPaused(true);
+        Runnable reconnection = cluster.isolateNodes("n1");
+        moveArc(ARC_ID, List.of("n2", "n1", "n4"));
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        cluster.runFor(SECOND);
+
+        restartNodes(List.of("n2"), () -> cluster.getNode("n2").restoreDisk(image));
+        reconnection.run();
+        getLoop("n1").setPaused(false);
+
+        cluster.awaitHealthy();
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    @Test
     void powerLossOfOneNodeAndThenOfAllLosesNothingAcknowledged() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         getDisk("n1").dropAllUnsyncedWritesOnCrash();
