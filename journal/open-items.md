@@ -15,6 +15,7 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 - Packet loss took up to 11 s to move a node's leaderships. Slow reads of the store do not mark a node as slow ([slow-nodes.md](slow-nodes.md)).
 - With 100 clients and all nodes on one overloaded machine, a kill and return gave a p99 of 0.4 to 6 s.
 - `scripts/faults overload` fails its own check, as on 0.2.0. It needs a run on an idle machine ([node-overload.md](node-overload.md)).
+- Concurrent shallow reads of a split root can time out on nodes without spare CPU, because hedges and polls repeat their scans. It showed with four readers and three nodes on four cores.
 - On nodes that are short of CPU, 9 to 20% of write attempts first go to an owner that does not lead.
 
 ## Cost
@@ -31,34 +32,13 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 - An arc whose every owner is damaged beyond parity waits for an operator.
 - `SteadyDeletesIT` once lost its topology after a clean stop ([compressed-values.md](compressed-values.md#open)). The probable cause was fixed in 02fe131: a manifest that grew while it was copied was "restored" at the wrong offsets.
 
-## Confirmed without a test
-
-Independent testers repeated these on real processes, except for the last, which `MaximumLoadIT` found.
-
-| Bug | Cause |
-|---|---|
-| A fork from a cold copy that has moved its controller ignores a client's report. | `HistoryConflicts.isDisputedByReport` trusts a later move at equal recovery epochs. |
-| A fork's node that was down while the others quarantined never yields, and the valid cluster waits for it. | `isSuperseded` needs a majority of witnesses, which have left. |
-| One start of a removed node with an earlier override stops the cluster. | `isDisputed` |
-| A gateway that has used a fork stops the valid cluster, and needs a restart. So does one that saw an override under a fast clock, after a second override. | `isDisputedByReport`; it compares epochs that come from the wall clock. |
-| A node with 427 MiB under a quota of 900 MiB refuses all puts after the upgrade. | Its ballast exhausts the quota, and `DataDisk.probeHiddenLimits` stays full until all of it fits. |
-| Restarts exhaust the inode ballast. | `releaseForCompaction` leaves 48, a restart takes 6, and `releaseForWrite` stops at 24. |
-| Several shallow subrings of a written split root time out. | `PartitionReader.getSkipTimeoutNanos` applies to each request, so an attempt outlasts the commit pause. |
-| Each reopening of the stores retains the old `NodeServer`. | `stopRequest.thenRun` in `NodeRunner` |
-| The read counters of a non-owner rise while the harness has no other call in flight. | Unknown. It showed twice on a loaded machine, on a root that is not the giant one. |
-
 ## Leads
 
 None is confirmed.
 
-- The override of `cluster recover` expires after a minute, while the command can wait longer. A revocation that no reachable node has stored is lost in a recovery.
-- A crash during a rollback copy leaves a partial file. An arc move that takes over a day may start over at each erasure of a dictionary.
-- `restore` does not wait for the writes of a killed predecessor, as `import` does. A write just after a silently dropped connection can time out.
-- `node remove` on a fork, for most owners of the valid controller, may make those quarantine their stores.
-- Under sustained overload, a split root's batches commit ever more slowly: a group starts with the oldest call, whose expiry aborts it. An unfinished commit stays in the coordinator once its participant has split.
-- The temporary file of a move can hold deleted text for over 10 minutes, and damage to it stops the node. `start-marker` is not created again on a full disk, so the next start may count as a reboot.
-- A client that trickles bodies may hold a gateway's budget. Decoded requests of 390,000 operations can wait in a node's queue.
-- A tentative read that is abandoned after it became an ordinary one may omit its confirming voter from `nodes`.
+- An unfinished commit stays in the coordinator's state once its participant has split.
+- Once another program has taken the inodes of the compactions, a compaction of over 16 tables may fail, and restarts then use up the rest.
+- The source of a move that lasts over a day holds a RocksDB snapshot, which delays its erasure.
 - With 14,000 replicas on a node, periodic work takes most of the event loop, and leaderships keep moving under CPU contention.
 - With two slow owners of a root's first partition and many splits, a transaction takes up to 3 s, so a queued batch can time out (2 of 100,000 seeds at 77a4602a).
 
@@ -66,6 +46,7 @@ None is confirmed.
 
 - No seeded run combines table damage and log loss; only `DamageAndLogLossTest` does.
 - A finalization beside a paused, leaving node of an earlier release.
+- `cluster recover` of an earlier release in a mixed cluster was checked only once, without a test ([recover-before-finalization.md](recover-before-finalization.md)).
 - The DNS cache's lifetime of 1 s, against a real name server.
 - Dictionaries in the simulator; only the fault harness has them.
 - The fleet of 240 nodes, on 0.3.0.
