@@ -14,10 +14,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the sockets of one client. Separate threads resolve host names and read the CA file, because both block. */
@@ -31,6 +34,8 @@ final class Connector implements AutoCloseable {
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
     private final @Nullable ClientTls tls;
+    private final Function<String, InetSocketAddress> addressResolver;
+    private final Map<String, CompletableFuture<Target>> lookupsByAddress = new ConcurrentHashMap<>();
     private final ExecutorService resolver =
             Executors.newFixedThreadPool(RESOLVER_THREAD_COUNT, new DefaultThreadFactory("arcstore-resolver", true));
 
@@ -57,18 +62,16 @@ final class Connector implements AutoCloseable {
         }
     }
 
-    Connector(ClientOptions options) {
+    /** {@code addressResolver} may block. */
+    Connector(ClientOptions options, Function<String, InetSocketAddress> addressResolver) {
+        this.addressResolver = addressResolver;
         this.tls = options.caFile() == null ? null : new ClientTls(options.caFile());
     }
 
     /** Attaches {@code connection} to a new socket on the loop of {@code template}, or closes it. Neither happens before this method returns. */
     void openSocket(String address, Bootstrap template, NodeConnection connection) {
         Executor eventLoop = template.config().group();
-        // Unlike supplyAsync, a dependent stage does not throw the rejection by a closed resolver at the caller.
-        CompletableFuture.completedFuture(address)
-                .thenApplyAsync(
-                        remote -> new Target(Addresses.resolveAddress(remote), tls == null ? null : tls.loadContext()),
-                        resolver)
+        resolveTarget(address)
                 .thenAcceptAsync(target -> connectSocket(target, template, connection), eventLoop)
                 .exceptionallyAsync(
                         failure -> {
@@ -81,6 +84,22 @@ final class Connector implements AutoCloseable {
     @Override
     public void close() {
         resolver.shutdownNow();
+    }
+
+    /** Joins a pending lookup of {@code address}, so that the attempts on one slow host occupy only one resolver thread. */
+    private CompletableFuture<Target> resolveTarget(String address) {
+        // Unlike supplyAsync, a dependent stage does not throw the rejection by a closed resolver at the caller.
+        CompletableFuture<Target> lookup = lookupsByAddress.compute(
+                address,
+                (key, previous) -> previous != null && !previous.isDone()
+                        ? previous
+                        : CompletableFuture.completedFuture(address)
+                                .thenApplyAsync(
+                                        remote -> new Target(
+                                                addressResolver.apply(remote), tls == null ? null : tls.loadContext()),
+                                        resolver));
+        lookup.whenComplete((target, failure) -> lookupsByAddress.remove(address, lookup));
+        return lookup;
     }
 
     private static void buildPipeline(SocketChannel channel, Target target, NodeConnection connection) {

@@ -69,7 +69,7 @@ final class NettyClient implements ArcstoreClient {
         options.seeds().forEach(Addresses::parseAddress);
         this.options = options;
         this.readTimeoutNanos = options.readTimeout().toNanos();
-        this.connector = new Connector(options);
+        this.connector = new Connector(options, Addresses::resolveAddress);
         this.threads = threadFactory.get();
         this.bulkThreads = IoThreads.create(options.ioThreadCount());
         this.affinity = new LoopAffinity(

@@ -48,7 +48,7 @@ class NodeConnectionTest {
 
     @Test
     void closedConnectorClosesTheConnectionInsteadOfThrowing() {
-        Connector connector = new Connector(ClientOptions.of(List.of(ADDRESS), "secret"));
+        Connector connector = new Connector(ClientOptions.of(List.of(ADDRESS), "secret"), Addresses::resolveAddress);
         connector.close();
         connector.openSocket(ADDRESS, new Bootstrap().group(channel.eventLoop()), connection);
         channel.runPendingTasks();
