@@ -50,9 +50,12 @@ final class ClusterMonitor {
                 new TopologyCall(dispatcher, table, this, orderPeers(true), timeoutNanos, onSuccess, onFailure));
     }
 
-    /** Asks the members for a newer topology. A seed that has left the cluster is asked only for a call. */
+    /**
+     * Asks a random member for a newer topology, since the connected ones may all be isolated from the controller. A seed that has
+     * left the cluster is asked only for a call.
+     */
     void pollTopology(long timeoutNanos) {
-        List<Peer> peers = orderPeers(true);
+        List<Peer> peers = orderPeers(false);
         Topology known = table.findTopology();
         if (known != null) {
             Set<String> addresses =
