@@ -9,12 +9,21 @@ import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.ServerTls;
 import io.arcstore.server.security.TlsIdentity;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import javax.security.auth.x500.X500Principal;
 import org.apache.commons.io.FileUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +54,43 @@ class CertificateReloadTest {
 
             assertThat(tls.getIdentity().certificate()).isNotEqualTo(previous.certificate());
         }
+    }
+
+    @Test
+    void commentedOutCertificateInTheChainIsIgnored() throws IOException {
+        Path nodeDirectory = authority.issueForNode("db1", VALIDITY);
+        Path gatewayDirectory = authority.issueForGateway("api1", VALIDITY);
+        for (Path directory : List.of(nodeDirectory, gatewayDirectory)) {
+            Path file = directory.resolve(ServerTls.CERTIFICATE_FILE);
+            String pem = Files.readString(file);
+            Files.writeString(file, pem + pem.replaceAll("(?m)^", "# "));
+        }
+
+        assertThat(ServerTls.loadForNode(nodeDirectory, "db1").getIdentity().hosts())
+                .contains("db1");
+        assertThat(ServerTls.loadForGateway(gatewayDirectory).getIdentity().hosts())
+                .contains("api1");
+    }
+
+    @Test
+    void ed25519CertificateIsRefusedForItsAlgorithm() throws Exception {
+        Path directory = authority.issueForGateway("api1", VALIDITY);
+        ServerTls tls = ServerTls.loadForGateway(directory);
+        X509Certificate template = tls.getIdentity().certificate();
+        KeyPair keys = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+        X500Principal name = template.getSubjectX500Principal();
+        byte[] certificate = new JcaX509v3CertificateBuilder(
+                        name, BigInteger.ONE, template.getNotBefore(), template.getNotAfter(), name, keys.getPublic())
+                .build(new JcaContentSignerBuilder("Ed25519").build(keys.getPrivate()))
+                .getEncoded();
+
+        writePem(directory.resolve(ServerTls.CERTIFICATE_FILE), "CERTIFICATE", certificate);
+        writePem(
+                directory.resolve(ServerTls.KEY_FILE),
+                "PRIVATE KEY",
+                keys.getPrivate().getEncoded());
+
+        assertReloadIsRefused(tls, "expected an EC or RSA key");
     }
 
     @Test
@@ -112,6 +158,12 @@ class CertificateReloadTest {
         assertThat(new ProcessMetrics(tls).renderText(List.of()))
                 .asString(StandardCharsets.UTF_8)
                 .contains("arcstore_certificate_expiry_timestamp_seconds " + expectedSeconds);
+    }
+
+    private static void writePem(Path file, String type, byte[] content) throws IOException {
+        try (PemWriter writer = new PemWriter(Files.newBufferedWriter(file))) {
+            writer.writeObject(new PemObject(type, content));
+        }
     }
 
     private static void assertReloadIsRefused(ServerTls tls, String cause) {

@@ -9,12 +9,15 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import java.io.File;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -45,16 +48,24 @@ public record TlsIdentity(
     static TlsIdentity load(Path directory, @Nullable String nodeHost) throws IOException {
         Path caFile = directory.resolve(ServerTls.CA_FILE);
         Path certificateFile = directory.resolve(ServerTls.CERTIFICATE_FILE);
-        File keyFile = directory.resolve(ServerTls.KEY_FILE).toFile();
+        Path keyFile = directory.resolve(ServerTls.KEY_FILE);
         List<X509Certificate> chain = PemCertificates.readCertificates(certificateFile);
         X509Certificate certificate = chain.getFirst();
         List<X509Certificate> authorities = PemCertificates.readCertificates(caFile);
+        String algorithm = certificate.getPublicKey().getAlgorithm();
+        if (algorithm.equals("EdDSA")) {
+            throw new IOException(certificateFile
+                    + " has an EdDSA key (Ed25519 or Ed448), which is not supported; expected an EC or RSA key");
+        }
+        byte[] key = Files.readAllBytes(keyFile);
         try {
             certificate.checkValidity();
+            byte[] chainPem = encodeChain(chain);
             SslContext dialer = ClientTls.createBuilder(caFile)
-                    .keyManager(certificateFile.toFile(), keyFile)
+                    .keyManager(new ByteArrayInputStream(chainPem), new ByteArrayInputStream(key))
                     .build();
-            SslContext acceptor = SslContextBuilder.forServer(certificateFile.toFile(), keyFile)
+            SslContext acceptor = SslContextBuilder.forServer(
+                            new ByteArrayInputStream(chainPem), new ByteArrayInputStream(key))
                     .trustManager(authorities)
                     .clientAuth(nodeHost != null ? ClientAuth.OPTIONAL : ClientAuth.NONE)
                     .protocols(ClientTls.PROTOCOL)
@@ -87,6 +98,17 @@ public record TlsIdentity(
                             + findRootCause(failure).getMessage(),
                     failure);
         }
+    }
+
+    /** Netty parses a PEM key only together with a PEM chain, and would also parse the commented-out certificates of the file. */
+    private static byte[] encodeChain(List<X509Certificate> chain) throws CertificateException {
+        StringBuilder pem = new StringBuilder();
+        for (X509Certificate certificate : chain) {
+            pem.append("-----BEGIN CERTIFICATE-----\n")
+                    .append(Base64.getMimeEncoder().encodeToString(certificate.getEncoded()))
+                    .append("\n-----END CERTIFICATE-----\n");
+        }
+        return pem.toString().getBytes(StandardCharsets.US_ASCII);
     }
 
     private static Throwable findRootCause(Throwable failure) {
