@@ -36,7 +36,11 @@ record UpgradeFinalizer(
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     void start() {
-        pollMembers(1);
+        if (host.getTopology().getCluster().getVersion().enabled() == release.formatVersion()) {
+            enableVersion();
+        } else {
+            pollMembers(1);
+        }
     }
 
     private void pollMembers(int pollCount) {
@@ -54,8 +58,7 @@ record UpgradeFinalizer(
         if (!blockers.isEmpty()) {
             refuseRequest(blockers);
         } else if (unsynced.isEmpty()) {
-            commitVersion(
-                    ClusterVersion.of(release), epoch -> responder.accept(new ControllerResponse.Committed(epoch)));
+            enableVersion();
         } else if (pollCount == MAX_POLL_COUNT) {
             refuseRequest(unsynced);
         } else if (topology.getCluster().getVersion().required() < release.formatVersion()) {
@@ -83,6 +86,10 @@ record UpgradeFinalizer(
 
     private void schedulePoll(int pollCount) {
         host.getScheduler().schedule(POLL_INTERVAL_NANOS, () -> pollMembers(pollCount));
+    }
+
+    private void enableVersion() {
+        commitVersion(ClusterVersion.of(release), epoch -> responder.accept(new ControllerResponse.Committed(epoch)));
     }
 
     private void commitVersion(ClusterVersion version, LongConsumer onCommitted) {

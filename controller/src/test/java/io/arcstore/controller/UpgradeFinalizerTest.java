@@ -24,6 +24,15 @@ class UpgradeFinalizerTest {
     }
 
     @Test
+    void repeatedFinalizationSucceedsWhileANodeIsDown() {
+        cluster.call(REQUEST).requireType(ControllerResponse.Committed.class);
+        cluster.downNodes.add("n8");
+
+        assertThat(cluster.call(REQUEST)).isInstanceOf(ControllerResponse.Committed.class);
+        assertThat(getVersion()).isEqualTo(ClusterVersion.of(NEXT));
+    }
+
+    @Test
     void refusalNamesOldAndUnreachableNodesAndKeepsRollbackPossible() {
         cluster.releases.remove("n4");
         cluster.downNodes.add("n8");

@@ -22,10 +22,12 @@ final class LeaderWait {
 
     private final Duration stallTimeout;
     private final List<String> lostNodeIds;
+    private final boolean acceptsLogLoss;
     private final Map<String, Long> receivedBytesByNodeId = new HashMap<>();
 
     /** The wait fails after {@code stallTimeout} in which no further arc got a leader, and no owner of the others received data. */
-    LeaderWait(Duration stallTimeout, List<String> lostNodeIds) {
+    LeaderWait(Duration stallTimeout, List<String> lostNodeIds, boolean acceptsLogLoss) {
+        this.acceptsLogLoss = acceptsLogLoss;
         this.stallTimeout = stallTimeout;
         this.lostNodeIds = lostNodeIds;
     }
@@ -87,7 +89,10 @@ final class LeaderWait {
                 + (lossArcIds.isEmpty()
                         ? ""
                         : ". " + lossArcIds.size()
-                                + " arcs have lost log entries or all their replicas; to continue without those, add --accept-log-loss");
+                                + " arcs have lost log entries or all their replicas; to continue without those, "
+                                + (acceptsLogLoss
+                                        ? "start every unreachable owner, or name it with --lost if its disk is gone"
+                                        : "add --accept-log-loss"));
     }
 
     static List<Long> findLeaderlessArcIds(ClusterStatus status) {

@@ -94,7 +94,7 @@ public final class RecoverCommand extends AdminCommand {
         waitForLatestEpoch(client, status);
         Request.DeclareNodesLost override = new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss, finalizesUpgrade);
         sendOverride(client, reachableNodeIds, override);
-        new LeaderWait(RECOVERY_TIMEOUT, lostNodeIds).waitForLeaders(client::getStatus);
+        new LeaderWait(RECOVERY_TIMEOUT, lostNodeIds, acceptsLogLoss).waitForLeaders(client::getStatus);
         if (override.overridesEvidence()) {
             waitForRecordedOverride(client, status.topology().getCluster().findLastOverride());
         }

@@ -26,7 +26,7 @@ class LeaderWaitTest {
     private static final Topology TOPOLOGY =
             Topology.create(InitialPlacement.create("test", ClusterSettings.DEFAULT, MEMBERS));
 
-    private final LeaderWait leaderWait = new LeaderWait(Duration.ofNanos(1), List.of());
+    private final LeaderWait leaderWait = new LeaderWait(Duration.ofNanos(1), List.of(), false);
 
     @Test
     void waitFailsOnlyAfterTheCopyHasStopped() {
@@ -48,10 +48,19 @@ class LeaderWaitTest {
 
     @Test
     void failureSuggestsAcceptingTheLossOfArcsWhoseOwnersAreEmptyOrLost() {
-        LeaderWait waitWithLostNodes = new LeaderWait(Duration.ofNanos(1), List.of("n2", "n3"));
+        LeaderWait waitWithLostNodes = new LeaderWait(Duration.ofNanos(1), List.of("n2", "n3"), false);
 
         assertThatThrownBy(() -> waitWithLostNodes.waitForLeaders(() -> createStatus(0)))
                 .hasMessageContaining("--accept-log-loss");
+    }
+
+    @Test
+    void failureAfterAnAcceptedLossSuggestsTheLostOptionInstead() {
+        LeaderWait waitWithAcceptedLoss = new LeaderWait(Duration.ofNanos(1), List.of("n2", "n3"), true);
+
+        assertThatThrownBy(() -> waitWithAcceptedLoss.waitForLeaders(() -> createStatus(0)))
+                .hasMessageContaining("--lost")
+                .hasMessageNotContaining("--accept-log-loss");
     }
 
     private static ClusterStatus createStatus(long receivedBytes) {

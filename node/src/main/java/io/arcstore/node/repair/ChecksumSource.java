@@ -31,9 +31,14 @@ final class ChecksumSource {
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A comparison without a request for this long has probably failed, so the next one of its arc releases its snapshot. */
+    private static final long SUPERSEDED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
-    private final Map<Long, Capture> capturesByArcId = new LinkedHashMap<>();
+    private final Map<CaptureKey, Capture> captures = new LinkedHashMap<>();
+
+    private record CaptureKey(long arcId, long index) {}
 
     private static final class Capture {
         final ArcState state;
@@ -53,16 +58,23 @@ final class ChecksumSource {
     }
 
     void captureState(ArcStateMachine machine) {
-        Capture previous = capturesByArcId.put(
-                machine.getArc().id(),
-                new Capture(machine.getState(), context.store().openSnapshot(), context.getNanos()));
+        ArcState state = machine.getState();
+        for (Capture capture : List.copyOf(captures.values())) {
+            if (capture.state.arc().id() == state.arc().id()
+                    && context.getNanos() - capture.lastUseNanos > SUPERSEDED_TIMEOUT_NANOS) {
+                releaseCapture(capture);
+            }
+        }
+        Capture previous = captures.put(
+                new CaptureKey(state.arc().id(), state.appliedIndex()),
+                new Capture(state, context.store().openSnapshot(), context.getNanos()));
         if (previous != null) {
             previous.snapshot.close();
         }
     }
 
     void releaseIdleCaptures() {
-        for (Capture capture : List.copyOf(capturesByArcId.values())) {
+        for (Capture capture : List.copyOf(captures.values())) {
             if (context.getNanos() - capture.lastUseNanos > IDLE_TIMEOUT_NANOS) {
                 releaseCapture(capture);
             }
@@ -84,8 +96,8 @@ final class ChecksumSource {
     }
 
     private void answerRequest(ComputeChecksum request, Consumer<Response> responder) {
-        Capture capture = capturesByArcId.get(request.arcId());
-        if (capture == null || capture.state.appliedIndex() != request.index()) {
+        Capture capture = captures.get(new CaptureKey(request.arcId(), request.index()));
+        if (capture == null) {
             responder.accept(createRefusal(request));
             return;
         }
@@ -130,7 +142,7 @@ final class ChecksumSource {
     }
 
     private void releaseCapture(Capture capture) {
-        if (capturesByArcId.remove(capture.state.arc().id(), capture)) {
+        if (captures.remove(new CaptureKey(capture.state.arc().id(), capture.state.appliedIndex()), capture)) {
             capture.snapshot.close();
         }
     }
