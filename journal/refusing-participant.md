@@ -62,3 +62,19 @@ take the fences from its topology, which can still show a drain after `resume` h
 Both fixes start when format version 6 is finalized.
 
 **Test.** `RefusingParticipantTest`.
+
+## Batches beside a refused one
+
+**Found by** an independent tester, as two leads. The simulator confirmed both.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A batch that only deleted on a full partition, and put on another, got `DISK_FULL` if a later batch of its group put on the full one. | The participant refuses the whole prepare, and the first batch recorded that failure. | The decision is retryable, so only the batches in `refusals` record `DISK_FULL`. |
+| A batch that was proposed again after the coordinator arc had filled got `OUTCOME_UNKNOWN` at its timeout. | `WriteService` checked the disks again, and a refusal outside the log is not final. | It checks them only before the first proposal, as it does the fence and the keys. |
+
+**Cost.** The first batch is proposed again, in a smaller group each time: up to nine more transactions while puts to the full partition keep arriving.
+Batches that were admitted before the coordinator arc filled can still use its reserve.
+
+**Not changed.** `OVERLOADED` or `UNAVAILABLE` for a batch that was proposed before still becomes `OUTCOME_UNKNOWN`, which the client retries until its timeout.
+
+**Test.** `RefusingParticipantTest`.

@@ -333,9 +333,18 @@ final class TransactionCoordinator {
                     transaction.id(),
                     context.scheduler().getWallClockMillis(),
                     prepareResult,
-                    unexpiredCount == 0 && canAbortWithoutResult(),
+                    (unexpiredCount == 0 && canAbortWithoutResult()) || isAttributedByRefusals(prepareResult, refusals),
                     RecoveryCommands.isEnabled(context) ? List.copyOf(preparedExtents) : List.of(),
                     canAttributeRefusals(context) ? refusals : List.of()));
+        }
+
+        /** A full participant aborts the first write that addresses it, but DISK_FULL is the result only of the writes in {@code refusals}. */
+        private boolean isAttributedByRefusals(PrepareResult prepareResult, List<Command.WriteRefusal> refusals) {
+            PrepareResult.Failure failure = prepareResult.failure();
+            return failure != null
+                    && failure.code() == ErrorCode.DISK_FULL
+                    && !refusals.isEmpty()
+                    && canAttributeRefusals(context);
         }
 
         private PrepareResult createExpiryVote(int writeIndex) {

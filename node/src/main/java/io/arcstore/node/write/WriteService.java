@@ -261,8 +261,7 @@ public final class WriteService {
                 refuse(ErrorCode.DRAINING, machine.createDrainingRefusal().message());
             } else if (machine.getDamage().preventsApplying(write.mutations())) {
                 onOutcome(errorResponses.describeDamage(write.arcId()));
-            } else if (DiskAdmission.addsData(write.mutations())
-                    && DiskAdmission.isAnyDiskFull(context, machine.getArc())) {
+            } else if (!admitDiskUsage(machine)) {
                 onOutcome(DiskAdmission.createRefusal(write.arcId()));
             } else if (!admitKey(machine)) {
                 refuseKey(machine);
@@ -344,6 +343,13 @@ public final class WriteService {
                     || proposalCount > 0
                     || write.isRetry()
                     || keyAdmission.admitKey(machine.getResults(), write.root().getRootHash());
+        }
+
+        /** Like {@link #admitKey}, it never refuses a write that it has admitted for an earlier proposal. */
+        private boolean admitDiskUsage(ArcStateMachine machine) {
+            return proposalCount > 0
+                    || !DiskAdmission.addsData(write.mutations())
+                    || !DiskAdmission.isAnyDiskFull(context, machine.getArc());
         }
 
         private void refuseKey(ArcStateMachine machine) {

@@ -64,6 +64,37 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
+    void fullOwnerAdmitsTheFirstBatchOfAGroupIfItAddsDataOnlyElsewhere() {
+        fillDisk("n5");
+
+        assertThat(writeAsGroup(List.of(
+                        List.of(Mutation.put(BILLING, createValue(1)), Mutation.delete(PROFILE)),
+                        createPuts(createValue(2), ORDERS, PROFILE))))
+                .containsExactly(null, ErrorCode.DISK_FULL);
+        assertThat(client.awaitJson(PROFILE)).isNull();
+    }
+
+    @Test
+    void batchThatIsProposedAgainAfterAllDisksHaveFilledHasAKnownOutcome() {
+        fillDisk("n5");
+        client.setTimeout(3 * SECOND);
+        List<Reply<Long>> replies = startGroup(
+                List.of(createPuts(createValue(1), ORDERS, PROFILE), createPuts(createValue(2), BILLING, ORDERS)));
+        MessageHold prepares = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
+                && hasCall(envelope, PartitionRequest.PrepareParticipant.class));
+        awaitHeldMessage(prepares);
+        cluster.runFor(100 * MILLISECOND);
+        cluster.getNodeIds().forEach(nodeId -> enableUntilHealed(cluster.getNode(nodeId)::setDiskFull));
+        cluster.runFor(500 * MILLISECOND);
+
+        prepares.release();
+
+        assertThat(awaitErrorCode(replies.getLast()))
+                .as("batch after the refused one")
+                .isEqualTo(ErrorCode.DISK_FULL);
+    }
+
+    @Test
     void fencedParticipantRefusesOnlyTheBatchesOfAGroupThatIncludeIt() {
         operator.awaitDrain(List.of("n5"));
         addRepair(operator::awaitResume);
