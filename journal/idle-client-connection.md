@@ -15,10 +15,6 @@ A shorter response timeout alone was rejected, because it would end slow calls.
 
 A review listed it as a lead. When a proxy dropped the connections of a gateway to three nodes, the next put got 504 in three runs of three, although new connections worked.
 
-After a small write, 2 s of silence now cause a heartbeat, which a node answers at once, and 5 s close the connection. The same puts then succeeded in 5.4 to 6.4 s.
-
-**Cost.** A node that pauses for over 5 s loses those connections. A refusal that it sends afterwards does not arrive, so a call can end with `OUTCOME_UNKNOWN` instead.
-
-**Not changed.** A write above 64 KiB keeps the timeout of 10 s. Its heartbeat would queue behind it, so a slow link would look like a dropped one.
-
-**Test.** `NodeConnectionTest.unansweredSmallWriteClosesItsConnectionInTimeForARetry`.
+**Failed attempt.** After a small write, 2 s of silence caused a heartbeat, and 5 s closed the connection. The same puts then succeeded in 5.4 to 6.4 s.
+But an independent tester showed that puts of 60 KB which needed 6 to 10 s on a slow link got `OUTCOME_UNKNOWN`, without any fault: the heartbeat queued behind
+the frame, and the retry competed with the bytes of the closed socket. That was worse, so we undid it. A write just after a silent drop can still time out.

@@ -2,7 +2,6 @@ package io.arcstore.client;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Request;
-import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.SignedHistory;
 import io.arcstore.protocol.wire.FormatVersions;
@@ -40,14 +39,6 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Replaces a socket whose peer has vanished, or whose retransmission timer has grown during a partition. */
     private static final int RESPONSE_TIMEOUT_TICKS = 10;
 
-    /**
-     * Leaves a small write time for a retry on a new connection. A node that is only slow to commit answers the heartbeat, which cannot
-     * queue behind a large frame.
-     */
-    private static final int SMALL_WRITE_TIMEOUT_TICKS = 5;
-
-    private static final int SMALL_WRITE_HEARTBEAT_TICK = 2;
-
     /** Shorter than the idle timeouts of firewalls, which drop a connection without notifying either end. */
     private static final int HEARTBEAT_INTERVAL_TICKS = 20;
 
@@ -75,10 +66,8 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private int version;
     private int silentTicks;
     private int idleTicks;
-    private int smallWriteTicks;
     private long lastBacklogBytes;
     private boolean isAwaitingInput;
-    private boolean hasUnansweredSmallWrite;
     private boolean isAccepted;
     private boolean hasReadCompletedFrame;
     private boolean isFlushScheduled;
@@ -117,17 +106,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
             close("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
         } else if ((isAwaitingInput || isSocketFull()) && ++silentTicks > RESPONSE_TIMEOUT_TICKS) {
             close("no response within " + RESPONSE_TIMEOUT_TICKS + " s");
-        } else if (hasUnansweredSmallWrite) {
-            checkSmallWriteTimeout();
         } else if (isAccepted && !isAwaitingInput && ++idleTicks >= HEARTBEAT_INTERVAL_TICKS) {
-            sendHeartbeat(Objects.requireNonNull(channel));
-        }
-    }
-
-    private void checkSmallWriteTimeout() {
-        if (++smallWriteTicks > SMALL_WRITE_TIMEOUT_TICKS) {
-            close("no response within " + SMALL_WRITE_TIMEOUT_TICKS + " s");
-        } else if (smallWriteTicks == SMALL_WRITE_HEARTBEAT_TICK) {
             sendHeartbeat(Objects.requireNonNull(channel));
         }
     }
@@ -236,9 +215,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (isAccepted) {
             silentTicks = 0;
             idleTicks = 0;
-            smallWriteTicks = 0;
             isAwaitingInput = false;
-            hasUnansweredSmallWrite = false;
             if (!hasReadCompletedFrame) {
                 router.onPartialResponse(address);
             }
@@ -310,9 +287,6 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
                     eventLoop.execute(() -> router.onResponse(frame.callId(), errorResponse));
                 } else if (router.confirmSending(frame.callId(), nodeId, clusterId, history)) {
                     Frames.writeFrame(Frames.REQUEST, addDeadline(frame), output);
-                    hasUnansweredSmallWrite |= frame.request() instanceof Request.Write
-                            && hello instanceof Hello.Client client
-                            && client.requestClass() == RequestClass.SMALL;
                     isAwaitingInput = true;
                 }
             }

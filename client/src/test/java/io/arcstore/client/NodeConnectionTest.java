@@ -8,12 +8,10 @@ import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.RequestId;
-import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.RequestFrame;
-import io.arcstore.protocol.wire.ResponseFrame;
 import io.arcstore.routing.Router;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
@@ -88,38 +86,6 @@ class NodeConnectionTest {
     }
 
     @Test
-    void unansweredSmallWriteClosesItsConnectionInTimeForARetry() {
-        sendWrite(RequestClass.SMALL);
-
-        advanceSeconds(5);
-        assertThat(channel.isOpen()).isTrue();
-
-        advanceSeconds(1);
-        assertThat(channel.isOpen()).isFalse();
-    }
-
-    @Test
-    void slowWriteKeepsAConnectionThatAnswersItsHeartbeat() {
-        sendWrite(RequestClass.SMALL);
-
-        advanceSeconds(2);
-        assertThat(channel.outboundMessages()).hasSize(1);
-        receiveResponse(-1);
-
-        advanceSeconds(8);
-        assertThat(channel.isOpen()).isTrue();
-    }
-
-    @Test
-    void largeWriteKeepsASilentConnectionUntilTheResponseTimeout() {
-        sendWrite(RequestClass.LARGE);
-
-        advanceSeconds(10);
-
-        assertThat(channel.isOpen()).isTrue();
-    }
-
-    @Test
     void uploadKeepsItsConnectionWhileItProgresses() {
         channel.close();
         openConnection(new Hello.Client("secret", RequestClass.LARGE, 0, null), new StalledChannel());
@@ -144,17 +110,6 @@ class NodeConnectionTest {
         protected void doWrite(ChannelOutboundBuffer buffer) {}
     }
 
-    /** Replaces the connection by one with an empty socket. */
-    private void sendWrite(RequestClass requestClass) {
-        channel.close();
-        openConnection(new Hello.Client("secret", requestClass, 0, null));
-        Position root = new Position(new byte[Long.BYTES]);
-        Request write = new Request.Write(1, 1, new RequestId(1, 1), 0, false, false, root, List.of());
-        router.callNode(ADDRESS, write, TimeUnit.SECONDS.toNanos(10), response -> {});
-        assertThat(connection.getQueuedRequestCount()).isZero();
-        channel.releaseOutbound();
-    }
-
     private void openConnection(Hello hello) {
         openConnection(hello, new EmbeddedChannel());
     }
@@ -164,11 +119,6 @@ class NodeConnectionTest {
         channel = newChannel;
         channel.pipeline().addLast(connection).fireChannelActive();
         channel.writeInbound(Unpooled.wrappedBuffer(Frames.HELLO_REPLY.encode(new HelloReply.Accepted("n1", 6))));
-    }
-
-    private void receiveResponse(long callId) {
-        channel.writeInbound(Unpooled.wrappedBuffer(
-                Frames.RESPONSE.encode(new ResponseFrame(callId, new Response.Done(), null, 0))));
     }
 
     private void advanceSeconds(int seconds) {
