@@ -75,6 +75,4 @@ Both fixes start when format version 6 is finalized.
 **Cost.** The first batch is proposed again, in a smaller group each time: up to nine more transactions while puts to the full partition keep arriving.
 Batches that were admitted before the coordinator arc filled can still use its reserve.
 
-**Not changed.** `OVERLOADED` or `UNAVAILABLE` for a batch that was proposed before still becomes `OUTCOME_UNKNOWN`, which the client retries until its timeout.
-
 **Test.** `RefusingParticipantTest`.

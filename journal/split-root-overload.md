@@ -13,3 +13,17 @@
 **Limit.** A transaction that takes about a third of the timeout can still outlast its calls. In the simulator, with a timeout of 4 s and delays of up to 100 ms, 13 of 400 calls timed out.
 
 **Test.** `TransactionOverloadTest`.
+
+## With failed conditions
+
+**Found by** an independent tester, also on 0.3.0. At 100 batches per second, of which every fifth had a false condition, two thirds ended with `OUTCOME_UNKNOWN`.
+
+**Cause.** A transaction ends at its first failed write. The writes behind it counted as possibly applied for the rest of their attempt, so none could be refused.
+
+**Fix.** A proposed write waits up to 1 s for the end of its transaction. If the same state machine then has no open transaction, no result for the write and no eviction past its
+low watermark, the attempt had no effect, and its refusals are definite again. A late write that was proposed before is refused even if the queue fits in one group.
+After a failover, a split or a longer transaction, the answer is still `OUTCOME_UNKNOWN`, which the client retries.
+
+**Cost.** An attempt can last 1 s longer. After an outage, a late batch behind a failed condition gets `OVERLOADED` instead of a second proposal.
+
+**Tests.** `TransactionOverloadTest`, `ProposedBatchRefusalTest`.

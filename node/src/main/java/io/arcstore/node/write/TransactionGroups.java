@@ -51,12 +51,15 @@ final class TransactionGroups {
         /** Returns how often the write has been proposed without a result. */
         int getProposalCount();
 
+        /** Returns whether an earlier proposal of this attempt may have taken effect, or still can. */
+        boolean mayBeInTransaction();
+
         void onOutcome(Outcome outcome);
 
         /** The write was not proposed. */
         void onPostponed();
 
-        /** The write was never proposed, and is refused. */
+        /** The write is in no transaction, and is refused. */
         void onOverloaded();
     }
 
@@ -96,9 +99,7 @@ final class TransactionGroups {
         candidates.sort(
                 Comparator.comparingLong(candidate -> candidate.getArrival().getCallStartNanos() - nowNanos));
         List<Candidate> repetitions = removeCandidates(candidates, createRepeatedKeyFilter());
-        if (countMembers(candidates) < candidates.size()) {
-            refuseLateCandidates(candidates, nowNanos);
-        }
+        refuseLateCandidates(candidates, nowNanos);
         boolean canPropose = !candidates.isEmpty() && replica.getRaft().canPropose();
         List<Candidate> members = candidates.subList(0, canPropose ? countMembers(candidates) : 0);
         if (members.isEmpty()) {
@@ -128,12 +129,15 @@ final class TransactionGroups {
 
     /**
      * Removes and refuses the writes whose callers prefer a refusal by now. In a growing queue, each group would otherwise start
-     * with a write that expires before the decision, which aborts the whole group.
+     * with a write that expires before the decision, which aborts the whole group. If all writes fit in one group, a late one
+     * still gets one proposal.
      */
     private static void refuseLateCandidates(List<Candidate> candidates, long nowNanos) {
+        boolean exceedsGroup = countMembers(candidates) < candidates.size();
         removeCandidates(
                         candidates,
-                        candidate -> candidate.getProposalCount() == 0
+                        candidate -> !candidate.mayBeInTransaction()
+                                && (exceedsGroup || candidate.getProposalCount() > 0)
                                 && candidate.getArrival().hasExceededClientMaxWait(nowNanos))
                 .forEach(Candidate::onOverloaded);
     }

@@ -153,8 +153,11 @@ public final class WriteService {
         private final Consumer<Response> responder;
         private final Arrival arrival;
         private final long deadlineNanos = context.getNanos() + WAIT_NANOS;
-        /** Above 0, this attempt may be in a transaction, so no refusal may claim that it had no effect. */
         private int proposalCount;
+        /** While this attempt may be in a transaction, no refusal may claim that it had no effect. */
+        private boolean mayBeInTransaction;
+        /** The machine for which this attempt last joined a group. */
+        private @Nullable ArcStateMachine groupMachine;
 
         private byte @Nullable [] encodedCommand;
         private @Nullable Command largeCommand;
@@ -242,6 +245,7 @@ public final class WriteService {
                 refuse(ErrorCode.NOT_OWNER, "node " + context.nodeId() + " no longer leads arc " + write.arcId());
                 return;
             }
+            mayBeInTransaction = mayBeInTransaction && !hasEndedWithoutEffect(machine);
             // The applied state can be behind the log, so of a retry it proves only a recorded result.
             Outcome early = write.isRetry() ? machine.getResults().find(write.id()) : machine.screenWrite(write);
             if (early instanceof Outcome.Refused refused
@@ -255,7 +259,7 @@ public final class WriteService {
                 refuse(
                         ErrorCode.UNAVAILABLE,
                         "the deadline of the write passed before arc " + write.arcId() + " could log it");
-            } else if (mustWait()) {
+            } else if (mustWait() || (proposalCount > 0 && context.getNanos() - deadlineNanos >= 0)) {
                 awaitAdmission();
             } else if (!write.isRetry() && proposalCount == 0 && isFenced(machine)) {
                 refuse(ErrorCode.DRAINING, machine.createDrainingRefusal().message());
@@ -272,12 +276,25 @@ public final class WriteService {
             }
         }
 
+        /**
+         * Returns whether the transaction of the last proposal has ended without applying the write. {@code machine} has applied its
+         * beginning and has none open, and the low watermark proves that no result of the write was evicted. These are also the
+         * conditions under which the arc applies a write for the first time.
+         */
+        private boolean hasEndedWithoutEffect(ArcStateMachine machine) {
+            return machine.equals(groupMachine)
+                    && !machine.isBlocked(write)
+                    && machine.getResults().find(write.id()) == null
+                    && machine.screenWrite(write) == null;
+        }
+
         private void proposeWrite(ArcStateMachine machine) {
             KeyClock keyClock = machine.getResults().getKeyClock();
             if (write.id().key() != null && !keyClock.isRunning()) {
                 ResultEviction.proposeKeyTick(context, replica, keyClock);
             }
             if (write.isCrossArc()) {
+                groupMachine = machine;
                 groups.addCandidate(replica, this);
             } else if (machine.findSealedPut(write) != null) {
                 awaitUnsealing(machine);
@@ -305,6 +322,11 @@ public final class WriteService {
         @Override
         public int getProposalCount() {
             return proposalCount;
+        }
+
+        @Override
+        public boolean mayBeInTransaction() {
+            return mayBeInTransaction;
         }
 
         @Override
@@ -435,7 +457,7 @@ public final class WriteService {
                             applied.version()));
                 }
                 case Outcome.Refused refused -> {
-                    boolean isUnknown = proposalCount > 0 && !refused.isFinal();
+                    boolean isUnknown = mayBeInTransaction && !refused.isFinal();
                     responder.accept(errorResponses.create(
                             write.arcId(),
                             write.root(),
@@ -443,10 +465,14 @@ public final class WriteService {
                                     ? new Outcome.Refused(ErrorCode.OUTCOME_UNKNOWN, refused.message(), false)
                                     : refused));
                 }
-                case Outcome.Blocked blocked -> {
-                    proposalCount += write.isCrossArc() ? 1 : 0;
-                    awaitAdmission();
+                case Outcome.Blocked _
+                when write.isCrossArc() -> {
+                    proposalCount++;
+                    mayBeInTransaction = true;
+                    // Only the end of the transaction makes a refusal definite, so this wait can pass deadlineNanos.
+                    replica.await(() -> !mustWait(), context.getNanos() + WAIT_NANOS, this::admit);
                 }
+                case Outcome.Blocked _ -> awaitAdmission();
                 default -> throw new IllegalStateException("write " + write.id() + " has the outcome " + outcome);
             }
         }

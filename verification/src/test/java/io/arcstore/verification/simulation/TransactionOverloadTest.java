@@ -54,6 +54,35 @@ class TransactionOverloadTest {
         }
     }
 
+    /** A transaction ends at its first false condition, so most batches are proposed several times before their refusal. */
+    @Test
+    void excessIsRefusedAlthoughConditionsFail() {
+        SimulatedCluster cluster = SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(3, 1));
+        cluster.getOperator().requestRangeSplit(SELLER + "/orders").awaitValue();
+        cluster.awaitHealthy();
+        SimulatedClient client = cluster.createClient();
+        client.setTimeout(10 * SECOND);
+        cluster.getNetwork().setConditions(new NetworkConditions(40 * MILLISECOND, 0, 0, 0, 0));
+
+        List<Reply<Long>> replies = new ArrayList<>();
+        for (int id = 0; id < 1500; id++) {
+            Mutation put = Mutation.put(SELLER + "/orders/" + id, "1");
+            replies.add(
+                    client.write(List.of(Mutation.delete(SELLER + "/cart"), id % 5 == 0 ? put.withIfVersion(5) : put)));
+            cluster.runFor(10 * MILLISECOND);
+        }
+        List<ErrorCode> codes = replies.stream()
+                .map(reply -> reply.awaitCompletion().findErrorCode())
+                .toList();
+
+        assertThat(Collections.frequency(codes, ErrorCode.OUTCOME_UNKNOWN)).isZero();
+        assertThat(codes).contains(null, ErrorCode.CONDITION_FAILED, ErrorCode.OVERLOADED);
+        cluster.getNetwork().setConditions(NetworkConditions.HEALTHY);
+        for (int id = 0; id < codes.size(); id++) {
+            assertThat(client.awaitJson(SELLER + "/orders/" + id)).isEqualTo(codes.get(id) == null ? "1" : null);
+        }
+    }
+
     private static List<Mutation> createBatch(int id) {
         List<Mutation> mutations =
                 new ArrayList<>(Collections.nCopies(MUTATION_COUNT - 1, Mutation.delete(SELLER + "/cart")));
