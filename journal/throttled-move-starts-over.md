@@ -31,3 +31,13 @@ The 10 minutes of the log cannot apply: the receiver needs those entries for as 
 
 **Limit.** A move of over a day also starts over at the erasure of a dictionary (`CompressedValuesTest.unfinishedImportIsRefusedInsteadOfDelayingTheErasure`). A snapshot holds the text
 that was deleted after its start, so it cannot both last indefinitely and keep the deadline. For an arc of 1 GiB, that takes a rate of about 16 KB/s or less.
+
+## The checkpoint of a stop read a damaged temporary file
+
+**Found by** a review, and confirmed in the simulator. The node ended with `UnreadableEntryException` instead of stopping cleanly. Nothing was lost.
+
+**Cause.** That checkpoint logs applied entries again for lagging replicas, and began at the base of the log.
+
+**Fix.** It begins after the spilled entries. A replica that needs one of those gets a snapshot.
+
+**Test.** `ThrottledMoveTest.leaderStopsAlthoughItsTemporaryFileIsDamaged`.

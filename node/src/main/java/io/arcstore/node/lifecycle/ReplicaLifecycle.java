@@ -222,7 +222,8 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
         for (DurableReplica replica : listReplicasWithLog()) {
             long coveredIndex = getCoveredIndex(replica);
             boolean isRetained = replica.getLog().getByteCount(0, coveredIndex) <= maxRetainedBytes / replicas.size();
-            replica.appendEntriesAfter(isRetained ? replica.getLog().getBaseIndex() : coveredIndex);
+            // The spilled entries are in a file that can be damaged.
+            replica.appendEntriesAfter(isRetained ? replica.getLog().getSpilledIndex() : coveredIndex);
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,25 @@ class ThrottledMoveTest extends Scenario {
             client.put(PROFILE, createValue(second)).awaitValue();
             if (second == 15) {
                 OWNERS.forEach(nodeId -> getDisk(nodeId).getLog().damageTemporaryFiles());
+            }
+        });
+    }
+
+    @Test
+    void leaderStopsAlthoughItsTemporaryFileIsDamaged() {
+        assertMoveEnds(second -> {
+            if (second == 3) {
+                getDisk("n1").getLog().damageTemporaryFiles();
+                AtomicBoolean isStopped = new AtomicBoolean();
+                getLoop("n1")
+                        .execute(() -> cluster.getNode("n1")
+                                .getProcess()
+                                .getEndpoint()
+                                .prepareToStop(() -> isStopped.set(true)));
+                cluster.waitUntil("n1 has completed its final checkpoint", isStopped::get);
+                restartNodes(List.of("n1"));
+            } else if (second < 3) {
+                client.put(PROFILE, createValue(second)).awaitValue();
             }
         });
     }
