@@ -9,3 +9,24 @@
 **Fix.** Both now give the order deletes, puts, patches. The files are unchanged.
 
 **Test.** `MutationSaverTest` replays random logs in that order.
+
+## That order held only within one set of files
+
+**Found by** an independent tester, twice. The steps brought back a deleted document and overwrote a later put. They also deleted an acknowledged put of a partition that had lost nothing.
+
+**Cause.** `LoggedBatchParts` saves a batch again from the coordinator's log, in later-named files that know none of the partition's later writes. A recursive delete was saved with
+its whole coordinate, although the log of one partition has no later puts of the others.
+
+**Twins.** An override saves open transactions later than the entries that follow them. The coordinator's files held the parts of intact partitions. A salvage saved an applied recursive
+delete that touched an emptied range, but not the later puts in the rest of its subtree.
+
+**Fix.** The suffixes `-open` and `-batch` give the order of the sets. Mutations that write other arcs go to `unordered-*`, which the steps do not repeat, so the arcs are independent.
+A salvage saves the later mutations of a deleted subtree. Distinct names also keep a pending file from meeting a permanent one of the same millisecond.
+
+**Limit.** The files have no log index, and the logs of two arcs have no common order. The manual lists the cases that the operator must decide.
+
+**Failed attempt.** One order for the files of all arcs, with all deletes first. A recursive delete in a partition's own log must follow the parts from the coordinator, yet precede those for other partitions.
+
+**Tests.** `SavedFileOrderTest` applies the steps. `ArcSalvageTest.savedRecursiveDeleteIsFollowedByTheLaterPutsOfItsSubtree`.
+
+**Cost.** A lost recursive delete across partitions takes manual work.

@@ -67,7 +67,7 @@ record SavedFileReport(List<NodeFile> files, List<String> unlistedNodeIds) {
         }
         return "\nSaved "
                 + files.stream().mapToLong(saved -> saved.file().recordCount()).sum()
-                + " readable records. They can be outdated, so check them before 'arcstore import', and then delete the files:"
+                + " readable records. They can be outdated, and their order matters, so follow 'Saved files' in docs/damage.md before 'arcstore import':"
                 + files.stream()
                         .map(saved -> "\n  " + saved.file().recordCount() + " on " + saved.nodeId() + " in "
                                 + saved.file().path())

@@ -58,14 +58,12 @@ public final class ScrubCommand extends AdminCommand {
                     + " are now empty. Only saved files or a backup can bring their documents back.");
         }
         if (!report.undecidableCountsByNodeId().isEmpty()) {
-            lines.add(
-                    "Writes that could not be decided since the node started: "
-                            + report.undecidableCountsByNodeId().entrySet().stream()
-                                    .map(entry -> entry.getValue() + " on " + entry.getKey())
-                                    .collect(Collectors.joining(", "))
-                            + ". They read a lost document and no log has their outcome, so they had no effect, even if they were acknowledged."
-                            + " They are among the records of the saved files 'writes-*', 'edits-*' and 'superseded-*', newest first."
-                            + " To apply them, repeat the deletes, run 'arcstore import' on the puts, and then repeat the patches; see docs/damage.md.");
+            lines.add("Writes that could not be decided since the node started: "
+                    + report.undecidableCountsByNodeId().entrySet().stream()
+                            .map(entry -> entry.getValue() + " on " + entry.getKey())
+                            .collect(Collectors.joining(", "))
+                    + ". They read a lost document and no log has their outcome, so they had no effect, even if they were acknowledged."
+                    + " They are among the records of the saved files.");
         }
         if (!report.unrepairableArcIds().isEmpty()) {
             lines.add(

@@ -1,13 +1,14 @@
 package io.arcstore.node.repair;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Extent;
+import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.lifecycle.DurableReplica;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.protocol.Mutation;
-import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +33,7 @@ final class DisconnectedWrites {
 
     private final ReplicaRegistry replicas;
     private final SavedFiles files;
-    private final Scheduler scheduler;
+    private final NodeContext context;
 
     /** Their files are pending too. */
     private final RollbackCopies rollbackCopies;
@@ -39,11 +41,11 @@ final class DisconnectedWrites {
     private boolean mayHavePendingFiles = true;
     private boolean hasLastSaveFailed;
 
-    DisconnectedWrites(ReplicaRegistry replicas, SavedFiles files, Scheduler scheduler, RollbackCopies rollbackCopies) {
+    DisconnectedWrites(NodeContext context, ReplicaRegistry replicas, SavedFiles files, RollbackCopies rollbackCopies) {
         this.rollbackCopies = rollbackCopies;
         this.replicas = replicas;
         this.files = files;
-        this.scheduler = scheduler;
+        this.context = context;
     }
 
     /** Returns false after an I/O error. The log then keeps the entries, since they prevent checkpoints. */
@@ -89,16 +91,29 @@ final class DisconnectedWrites {
 
     private void saveUnappliedWrites() throws IOException {
         for (DurableReplica durable : replicas.listDurableReplicas()) {
-            ArcReplica replica = replicas.find(durable.getId().arcId());
-            ArcStateMachine machine = replica == null ? null : replica.findMachine();
+            ArcStateMachine machine = findMachine(durable.getId().arcId());
             if (machine == null) {
                 saveSlices(durable.getId().arcId(), durable.listReadableSlices());
             } else {
-
-                new MutationSaver(files, durable.getId().arcId(), scheduler.getWallClockMillis(), /* isPending= */ true)
+                createSaver(durable.getId().arcId(), MutationSaver.Source.OPEN_TRANSACTIONS)
                         .saveEarlierMutations(listUnfinishedMutations(machine, durable.getLog()));
             }
         }
+    }
+
+    private @Nullable ArcStateMachine findMachine(long arcId) {
+        ArcReplica replica = replicas.find(arcId);
+        return replica == null ? null : replica.findMachine();
+    }
+
+    private MutationSaver createSaver(long arcId, MutationSaver.Source source) {
+        ArcStateMachine machine = findMachine(arcId);
+        List<Extent> extents = MutationSaver.listExtents(
+                arcId,
+                machine == null ? null : machine.getArc().extent(),
+                context.topology().find());
+        return new MutationSaver(
+                files, arcId, context.scheduler().getWallClockMillis(), source, extents, /* isPending= */ true);
     }
 
     /** An unapplied entry can open a transaction too, whose end is lost. */
@@ -119,7 +134,7 @@ final class DisconnectedWrites {
         if (arcId == Arc.CONTROLLER_ID) {
             return;
         }
-        MutationSaver saver = new MutationSaver(files, arcId, scheduler.getWallClockMillis(), /* isPending= */ true);
+        MutationSaver saver = createSaver(arcId, MutationSaver.Source.OWN_LOG);
         List<Mutation> newestFirst = new ArrayList<>();
         long byteCount = 0;
         for (int sliceIndex = slices.size() - 1; sliceIndex >= 0; sliceIndex--) {

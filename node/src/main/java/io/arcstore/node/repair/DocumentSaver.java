@@ -88,7 +88,13 @@ final class DocumentSaver {
                 responder,
                 callback -> store.computeOffLoop(
                         () -> runFileTask(() -> {
-                            new MutationSaver(files, request.arcId(), request.fileId(), /* isPending= */ false)
+                            new MutationSaver(
+                                            files,
+                                            request.arcId(),
+                                            request.fileId(),
+                                            MutationSaver.Source.OWN_LOG,
+                                            reader.getExtents(),
+                                            /* isPending= */ false)
                                     .saveEarlierMutations(reader.getAffectedMutations());
                             return new RepairResponse.OutcomeList(reader.getLogs());
                         }),

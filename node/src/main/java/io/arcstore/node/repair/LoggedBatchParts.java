@@ -1,6 +1,7 @@
 package io.arcstore.node.repair;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Extent;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
@@ -48,6 +49,7 @@ final class LoggedBatchParts {
 
     private record Save(
             SaveBatchParts request,
+            List<Extent> extents,
             Map<Long, Long> finishedIndexesByArcId,
             List<Mutation> mutations,
             Consumer<Response> callback) {}
@@ -99,7 +101,9 @@ final class LoggedBatchParts {
 
     void onRequest(SaveBatchParts request, Consumer<Response> responder) {
         deduplicator.runOnce(request, responder, callback -> {
-            queuedSaves.add(new Save(request, findFinishedIndexes(request), new ArrayList<>(), callback));
+            List<Extent> extents = MutationSaver.listExtents(
+                    request.arcId(), request.extent(), context.topology().get());
+            queuedSaves.add(new Save(request, extents, findFinishedIndexes(request), new ArrayList<>(), callback));
             startScan();
         });
     }
@@ -221,7 +225,13 @@ final class LoggedBatchParts {
         for (Save save : saves) {
             long arcId = save.request().arcId();
             try {
-                new MutationSaver(files, arcId, ++lastFileId, /* isPending= */ false)
+                new MutationSaver(
+                                files,
+                                arcId,
+                                ++lastFileId,
+                                MutationSaver.Source.COORDINATOR_LOG,
+                                save.extents(),
+                                /* isPending= */ false)
                         .saveEarlierMutations(save.mutations());
             } catch (IOException failure) {
                 LOGGER.error("Cannot save the parts of batches that arc {} may have lost.", arcId, failure);

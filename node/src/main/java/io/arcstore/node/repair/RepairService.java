@@ -61,7 +61,7 @@ public final class RepairService {
         this.scrubber = new Scrubber(context, replicas, pages);
         this.batchParts = new LoggedBatchParts(context, replicas, logStore, savedFiles);
         this.rollbackCopies = new RollbackCopies(context, replicas, saver);
-        this.disconnectedWrites = new DisconnectedWrites(replicas, savedFiles, context.scheduler(), rollbackCopies);
+        this.disconnectedWrites = new DisconnectedWrites(context, replicas, savedFiles, rollbackCopies);
     }
 
     public void runMaintenance() {

@@ -1,5 +1,6 @@
 package io.arcstore.node.repair;
 
+import io.arcstore.model.Extent;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
@@ -29,6 +30,11 @@ final class UnappliedLogReader {
     private final List<LoggedOutcomes> logs = new ArrayList<>();
     private final List<Mutation> affectedMutations = new ArrayList<>();
 
+    /** An operator who repeats a saved recursive delete needs every later mutation of its subtree. */
+    private final IntervalSet deletedSubtrees = new IntervalSet();
+
+    private List<Extent> extents = List.of();
+
     UnappliedLogReader(ReplicaRegistry replicas, Topology topology, IntervalSet lostIntervals) {
         this.replicas = replicas;
         this.topology = topology;
@@ -38,6 +44,8 @@ final class UnappliedLogReader {
     void readReplica(long arcId) {
         ArcReplica replica = replicas.find(arcId);
         ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        extents = MutationSaver.listExtents(
+                arcId, machine == null ? null : machine.getArc().extent(), topology);
         for (DurableReplica durable : replicas.listDurableReplicas()) {
             if (durable.getId().arcId() == arcId) {
                 RaftLog log = durable.getLog();
@@ -53,6 +61,10 @@ final class UnappliedLogReader {
                 readLog(arcId, log, appliedIndex);
             }
         }
+    }
+
+    List<Extent> getExtents() {
+        return extents;
     }
 
     List<LoggedOutcomes> getLogs() {
@@ -125,10 +137,15 @@ final class UnappliedLogReader {
     }
 
     private void addLostMutations(List<Mutation> write) {
-        write.stream()
-                .filter(mutation ->
-                        !lostIntervals.intersect(mutation.getInterval()).isEmpty())
-                .forEach(affectedMutations::add);
+        for (Mutation mutation : write) {
+            if (!lostIntervals.intersect(mutation.getInterval()).isEmpty()
+                    || deletedSubtrees.findContaining(mutation.position()) != null) {
+                affectedMutations.add(mutation);
+                if (mutation.kind() == Mutation.Kind.DELETE_SUBTREE) {
+                    deletedSubtrees.add(mutation.getInterval());
+                }
+            }
+        }
     }
 
     private boolean readsLostDocument(Mutation mutation) {

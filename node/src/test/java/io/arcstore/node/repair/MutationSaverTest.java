@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Coordinate;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
@@ -41,7 +43,8 @@ class MutationSaverTest {
                     .toList();
             RecordedFiles files = new RecordedFiles();
 
-            new MutationSaver(files, 1, 1, false).saveEarlierMutations(log);
+            new MutationSaver(files, 1, 1, MutationSaver.Source.OWN_LOG, List.of(new Extent(Interval.ALL, null)), false)
+                    .saveEarlierMutations(log);
 
             List<Mutation> replay = new ArrayList<>(files.listMutations("edits", "delete"));
             replay.addAll(files.listMutations("writes", "document"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PeerMessage;
@@ -365,6 +366,37 @@ class ArcSalvageTest extends DamageScenario {
                 .isEqualTo(fencedVersion + 1);
         operator.awaitResume();
         deleteLostOrders();
+    }
+
+    /** n1 retains the applied entries for n3. */
+    @Test
+    void savedRecursiveDeleteIsFollowedByTheLaterPutsOfItsSubtree() {
+        MessageHold entries =
+                holdMessages(envelope -> envelope.receiverId().equals("n3") && hasEntry(envelope, _ -> true));
+        client.write(List.of(Mutation.deleteRecursive(ORDERS))).awaitValue();
+        client.put(getOrder(7), NEW_VALUE).awaitValue();
+        cluster.runFor(2 * SECOND);
+        MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
+        damageOrders("n1", 0, 2);
+        callNode("n1", new ScrubRequest.VerifyFiles());
+        cluster.waitUntil(
+                "n1 has marked the damage",
+                () -> inspector
+                        .findReplica("n1", ARC_ID)
+                        .findMachine()
+                        .getDamage()
+                        .hasMarks());
+
+        callNode(
+                "n1",
+                new RepairRequest.PrepareReplay(ARC_ID, 1, List.of(new Interval(getPosition(0), getPosition(2)))));
+
+        entries.release();
+        repairCalls.release();
+        awaitRepair();
+        assertThat(cluster.getNode("n1").getSavedFiles().listLines(name -> name.startsWith("edits-")))
+                .hasSize(1);
+        assertThat(listSavedValues("n1", name -> name.startsWith("writes-"))).containsExactly(NEW_VALUE);
     }
 
     @Test
