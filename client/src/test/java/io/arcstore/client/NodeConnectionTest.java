@@ -87,7 +87,7 @@ class NodeConnectionTest {
 
     @Test
     void uploadKeepsItsConnectionWhileItProgresses() {
-        channel.close();
+        channel.finishAndReleaseAll();
         openConnection(new Hello.Client("secret", RequestClass.LARGE, 0, null), new StalledChannel());
         Position root = new Position(new byte[Long.BYTES]);
         Mutation put = new Mutation(Mutation.Kind.PUT, root, new byte[4 << 20], Mutation.ANY_VERSION);

@@ -9,9 +9,12 @@ import io.arcstore.model.planner.ArcLimit;
 import io.arcstore.model.planner.MemberValidator;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +114,7 @@ final class AdminEdits {
         }
         int replicationFactor = topology.getSettings().replicationFactor();
         long requiredZoneCount = Math.min(replicationFactor, countStayingZones(members));
+        int allowedReplicasPerZone = countReplicasPerZone(members, replicationFactor);
         for (String nodeId : nodeIds) {
             if (!isRemoved(topology, nodeId)) {
                 Member member = topology.getMember(nodeId);
@@ -128,6 +132,26 @@ final class AdminEdits {
             throw createRefusal(prefix + "zones: " + zoneCount + " where each arc now spans " + requiredZoneCount
                     + "; add a node to the zone first");
         }
+        int replicasPerZone = countReplicasPerZone(members, replicationFactor);
+        if (replicasPerZone > allowedReplicasPerZone) {
+            throw createRefusal(prefix + "nodes in a zone: another would hold " + replicasPerZone
+                    + " replicas of each arc instead of " + allowedReplicasPerZone + "; add a node to the zone first");
+        }
+    }
+
+    /** Returns how many replicas of an arc its fullest zone holds if they are spread as evenly as the staying members allow. */
+    private static int countReplicasPerZone(List<Member> members, int replicationFactor) {
+        Collection<Long> zoneSizes = members.stream()
+                .filter(member -> !member.isLeaving())
+                .collect(Collectors.groupingBy(Member::zone, Collectors.counting()))
+                .values();
+        return IntStream.range(1, replicationFactor)
+                .filter(limit -> zoneSizes.stream()
+                                .mapToLong(size -> Math.min(size, limit))
+                                .sum()
+                        >= replicationFactor)
+                .findFirst()
+                .orElse(replicationFactor);
     }
 
     private static void replaceNode(Topology topology, List<Member> members, ControllerRequest.ReplaceNode replace) {

@@ -199,6 +199,22 @@ class MembershipTest {
         assertThat(zoned.getTopology().getEpoch()).isEqualTo(1);
     }
 
+    @Test
+    void removalThatPutsAMajorityOfFiveReplicasIntoOneZoneIsRefused() {
+        FakeCluster zoned = new FakeCluster(7, 3);
+        zoned.runForSeconds(5);
+        zoned.call(new ControllerRequest.ChangeSettings(null, null, null, 5));
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n6")))).isNotInstanceOf(Response.ErrorResponse.class);
+
+        Response response = zoned.changeMembers(new RemoveNodes(List.of("n5")));
+
+        assertThat(response)
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.message()).contains("3 replicas of each arc instead of 2"));
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n7")))).isNotInstanceOf(Response.ErrorResponse.class);
+    }
+
     static Stream<Arguments> listImpossibleChanges() {
         return Stream.of(
                 Arguments.of(new RemoveNodes(List.of("n1", "n9")), "unknown node n9"),
