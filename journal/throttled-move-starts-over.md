@@ -41,3 +41,13 @@ that was deleted after its start, so it cannot both last indefinitely and keep t
 **Fix.** It begins after the spilled entries. A replica that needs one of those gets a snapshot.
 
 **Test.** `ThrottledMoveTest.leaderStopsAlthoughItsTemporaryFileIsDamaged`.
+
+## The file exhausted a hidden quota
+
+An independent tester ran a throttled move under a quota that `df` does not show. The file took the rest of it, and puts got `DISK_FULL` until the run ended 30 s later. Release 0.3.0 had no such file.
+
+**Fix.** The file is dropped when an append to it is refused, or when the node is full.
+
+**Still open.** Nothing tells the node its quota. In the same run, puts were still refused for about 3 s each time that the file reached it.
+
+**Test.** `ThrottledMoveTest.fullLeaderDropsItsTemporaryFile`.

@@ -4,6 +4,7 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.DiskSpace;
 import io.arcstore.raft.RaftLog;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -64,14 +65,16 @@ public final class LogRetention {
         }
     }
 
-    /** The files take at most half of the space that would be spare without them. */
+    /** The files take at most half of the space that would be spare without them. A hidden quota shows only as a full disk. */
     private boolean canSpill(ArcReplica replica) {
         long spilledBytes =
                 spillFiles.values().stream().mapToLong(SpillFile::getByteCount).sum();
         SpillFile file = spillFiles.get(replica);
+        DiskSpace space = context.log().getDiskSpace();
         return replica.getRaft().isLeader()
                 && (file == null || file.isUsable())
-                && spilledBytes < context.log().getDiskSpace().spareBytes();
+                && !space.isFull()
+                && spilledBytes < space.spareBytes();
     }
 
     private void closeUnneededFile(ArcReplica replica) {

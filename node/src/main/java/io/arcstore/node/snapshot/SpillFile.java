@@ -22,7 +22,7 @@ final class SpillFile implements AutoCloseable {
     private final TemporaryFile file;
     private final LongSupplier nanoClock;
     private final long creationNanos;
-    private boolean isDamaged;
+    private boolean hasFailed;
     private long byteCount;
     private long lastReadAddress;
     private @Nullable LogSlice lastReadSlice;
@@ -33,9 +33,9 @@ final class SpillFile implements AutoCloseable {
         creationNanos = nanoClock.getAsLong();
     }
 
-    /** Returns false once the file is damaged or too old, so that its entries must be compacted. */
+    /** Returns false once the file is damaged, too old or has exhausted a quota, so that its entries must be compacted. */
     boolean isUsable() {
-        return !isDamaged && nanoClock.getAsLong() - creationNanos < MAX_AGE_NANOS;
+        return !hasFailed && nanoClock.getAsLong() - creationNanos < MAX_AGE_NANOS;
     }
 
     long getByteCount() {
@@ -56,6 +56,7 @@ final class SpillFile implements AutoCloseable {
             byteCount += record.length;
             log.spillCommands(slice, address.getAsLong(), this::readSlice);
         }
+        hasFailed |= address.isEmpty();
         return address.isPresent();
     }
 
@@ -69,7 +70,7 @@ final class SpillFile implements AutoCloseable {
             try {
                 lastReadSlice = CODEC.decode(file.readRecord(address));
             } catch (DamagedDataException damage) {
-                isDamaged = true;
+                hasFailed = true;
                 throw new UnreadableEntryException(damage);
             }
             lastReadAddress = address;

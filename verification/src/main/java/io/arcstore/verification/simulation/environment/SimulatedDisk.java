@@ -27,6 +27,7 @@ public final class SimulatedDisk {
     private long deviceIdleNanos;
     private long lastSyncEndNanos;
     private boolean isFull;
+    private boolean isQuotaExhausted;
     private boolean dropsAllUnsyncedWrites;
     private @Nullable Runnable onSyncFailure;
 
@@ -112,6 +113,15 @@ public final class SimulatedDisk {
 
     public void setSpareBytes(long byteCount) {
         spareBytes = byteCount;
+    }
+
+    /** Makes the disk report that it is full, with unchanged spare bytes. */
+    public void setQuotaExhausted(boolean isExhausted) {
+        isQuotaExhausted = isExhausted;
+    }
+
+    boolean isQuotaExhausted() {
+        return isQuotaExhausted;
     }
 
     long getSpareBytes() {

@@ -148,7 +148,11 @@ public final class SimulatedLogStore implements LogStore {
     public DiskSpace getDiskSpace() {
         long capacityBytes = disk.isFull() ? 0 : 1L << 40;
         return new DiskSpace(
-                Math.min(capacityBytes, disk.getSpareBytes()), capacityBytes, disk.isFull(), disk.isFull(), false);
+                Math.min(capacityBytes, disk.getSpareBytes()),
+                capacityBytes,
+                disk.isFull() || disk.isQuotaExhausted(),
+                disk.isFull(),
+                false);
     }
 
     public long getUnsyncedBytes() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.raft.RaftLog;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
@@ -32,6 +33,26 @@ class ThrottledMoveTest extends Scenario {
             client.put(PROFILE, createValue(second)).awaitValue();
             if (second == 15) {
                 OWNERS.forEach(nodeId -> getDisk(nodeId).getLog().damageTemporaryFiles());
+            }
+        });
+    }
+
+    /** A quota that the file system does not report makes a disk full although it has spare bytes. */
+    @Test
+    void fullLeaderDropsItsTemporaryFile() {
+        assertMoveEnds(second -> {
+            client.put(PROFILE, createValue(second)).awaitValue();
+            if (second == 15) {
+                String leaderId = inspector.findLeader(ARC_ID);
+                RaftLog log = inspector.findReplica(leaderId, ARC_ID).getRaft().getLog();
+                assertThat(log.getSpilledIndex()).isGreaterThan(log.getBaseIndex());
+
+                getDisk(leaderId).setQuotaExhausted(true);
+                cluster.runFor(SECOND);
+
+                assertThat(log.getSpilledIndex()).isEqualTo(log.getBaseIndex());
+                getDisk(leaderId).setQuotaExhausted(false);
+                cluster.runFor(SECOND);
             }
         });
     }
