@@ -284,8 +284,14 @@ public final class WriteService {
         private boolean hasEndedWithoutEffect(ArcStateMachine machine) {
             return machine.equals(groupMachine)
                     && !machine.isBlocked(write)
-                    && machine.getResults().find(write.id()) == null
-                    && machine.screenWrite(write) == null;
+                    && (isKeyTaken(machine)
+                            ? write.lowWatermark() >= machine.getResults().getEvictedIndex()
+                            : machine.getResults().find(write.id()) == null && machine.screenWrite(write) == null);
+        }
+
+        /** Returns whether the write has no result of its own, and another request has used its idempotency key. */
+        private boolean isKeyTaken(ArcStateMachine machine) {
+            return machine.getResults().find(write.id()) instanceof Outcome.Refused refused && !refused.isFinal();
         }
 
         private void proposeWrite(ArcStateMachine machine) {
@@ -398,10 +404,11 @@ public final class WriteService {
 
         private boolean mustWait() {
             ArcStateMachine machine = replica.findMachine();
-            if (machine == null
-                    || !replica.getRaft().isLeader()
-                    || machine.getResults().find(write.id()) != null) {
+            if (machine == null || !replica.getRaft().isLeader()) {
                 return false;
+            }
+            if (machine.getResults().find(write.id()) != null) {
+                return mayBeInTransaction && isKeyTaken(machine) && machine.isBlocked(write);
             }
             Placement placement = replica.findPlacement();
             Arc arc = machine.getArc();

@@ -121,9 +121,7 @@ class IdempotencyKeyTest {
                     .awaitValue();
         }
         cluster.awaitHealthy();
-        MessageHold prepares = cluster.getNetwork()
-                .holdMessages(envelope -> envelope.message() instanceof PeerMessage.Call call
-                        && call.request() instanceof PartitionRequest.PrepareParticipant);
+        MessageHold prepares = holdPrepares();
         CompletableFuture<Object> batch = startBatch("key", "1");
         cluster.waitUntil("a prepare is held", () -> !prepares.getHeldMessages().isEmpty());
 
@@ -132,6 +130,38 @@ class IdempotencyKeyTest {
 
         assertThat(awaitResult(batch)).isEqualTo(ErrorCode.INVALID_REQUEST);
         assertThat(client.awaitJson(SECOND)).isNull();
+    }
+
+    @Test
+    void laterBatchOfAGroupIsRefusedIfAPutTakesItsKey() {
+        splitAt("sellers/1/orders/50");
+        cluster.getOperator()
+                .requestMove(cluster.getInspector().getArc(SECOND).id(), List.of("n4", "n5", "n6"))
+                .awaitValue();
+        cluster.awaitHealthy();
+        MessageHold firstPrepares = holdPrepares();
+        CompletableFuture<Object> earlierCall = startBatch("earlier key", "0");
+        cluster.waitUntil(
+                "a prepare is held", () -> !firstPrepares.getHeldMessages().isEmpty());
+        CompletableFuture<Object> firstMember = startBatch("other key", "1");
+        cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
+        CompletableFuture<Object> secondMember = startBatch("key", "2");
+        cluster.runFor(TimeUnit.MILLISECONDS.toNanos(20));
+        firstPrepares.release();
+        MessageHold groupPrepares = cluster.getNetwork()
+                .holdMessages(envelope -> envelope.message() instanceof PeerMessage.Call call
+                        && call.request() instanceof PartitionRequest.PrepareParticipant prepare
+                        && prepare.writes().size() == 2);
+        assertThat(awaitResult(earlierCall)).isInstanceOf(Long.class);
+        cluster.waitUntil(
+                "a prepare is held", () -> !groupPrepares.getHeldMessages().isEmpty());
+
+        assertThat(putWithKey(FIRST, "key")).isInstanceOf(Long.class);
+        groupPrepares.release();
+
+        assertThat(awaitResult(firstMember)).isInstanceOf(Long.class);
+        assertThat(awaitResult(secondMember)).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(client.awaitJson(SECOND)).isEqualTo("1");
     }
 
     /** The batch goes to the arc of its first operation, and then needs a current low watermark of the coordinator arc. */
@@ -362,6 +392,12 @@ class IdempotencyKeyTest {
         entries.release();
         assertThat(awaitResult(earlierCall)).isInstanceOf(Long.class);
         return calls.stream().map(this::awaitResult).toList();
+    }
+
+    private MessageHold holdPrepares() {
+        return cluster.getNetwork()
+                .holdMessages(envelope -> envelope.message() instanceof PeerMessage.Call call
+                        && call.request() instanceof PartitionRequest.PrepareParticipant);
     }
 
     private void splitAt(String coordinate) {
