@@ -7,3 +7,11 @@
 **Fix.** A named node without a request is accepted only in a page that names all owners of one of its arcs. As before, only owners may be named or contacted.
 
 **Test.** `LocalityCheckTest`.
+
+## Review
+
+The old check matched 0.3.0, whose documents said only that `nodes` lists every node that took part. The longer list and its sentence came later, with the fix for omitted nodes.
+No list can be exact: a client without an answer cannot tell whether the reader has called a further voter, and waiting would defeat the hedge. The promise forbids an omission, so the old check cannot return.
+
+The check of P3 itself, that only owners are contacted, is unchanged. The new check would accept a client that always names all owners; `MarketplacePagesIT` would not.
+Neither version checks that every contacted node is named.

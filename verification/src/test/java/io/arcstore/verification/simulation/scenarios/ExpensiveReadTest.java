@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -119,9 +120,7 @@ class ExpensiveReadTest extends Scenario {
         storeDeepDocuments(Layout.STRIPES, 10_000);
         addDiskLatency(20 * MILLISECOND);
 
-        CompletableFuture<Page> page = startRead(IntStream.range(0, subringCount)
-                .mapToObj(index -> new Subring("", 1, 100, true, Integer.toString(index), null, null))
-                .toList());
+        CompletableFuture<Page> page = startRead(createShallowSubrings(subringCount));
         for (int id = 1; !page.isDone(); id++) {
             client.put(ORDERS + "/" + id + "/detail", NEW_VALUE);
             cluster.runFor(20 * MILLISECOND);
@@ -153,6 +152,51 @@ class ExpensiveReadTest extends Scenario {
 
         assertThat(page.subrings().getFirst().cursor()).isNull();
         assertThat(getNanos() - startNanos).isGreaterThan(3000 * MILLISECOND);
+    }
+
+    /** See journal/limits-of-partial-results.md. */
+    @Test
+    @ExpectedFailure("no result from arc .* within 1\\d\\d ms")
+    void shallowReadOfASplitRootWithAShortTimeoutGetsACursor() {
+        storeDeepDocuments(Layout.STRIPES, 10_000);
+        addDiskLatency(10 * MILLISECOND);
+
+        CompletableFuture<Page> page = startRead(createShallowSubrings(3), 200 * MILLISECOND);
+
+        assertThat(awaitPage(page).subrings()).hasSize(3).allMatch(subring -> subring.cursor() != null);
+    }
+
+    /** See journal/limits-of-partial-results.md. */
+    @Test
+    @ExpectedFailure("no result from arc .* within 4\\d{3} ms")
+    void shallowSubringsBesideALargeDocumentGetCursors() {
+        storeDeepDocuments(Layout.STRIPES, 10_000);
+        client.setPadding(() -> 200 << 10);
+        client.put(ORDERS + "/0", NEW_VALUE).awaitValue();
+        addDiskLatency(20 * MILLISECOND);
+        List<Subring> subrings = new ArrayList<>(createShallowSubrings(99));
+        subrings.addFirst(new Subring("0", 0, 1, false, null, null, null));
+
+        assertThat(awaitPage(startRead(subrings)).subrings()).hasSize(100);
+    }
+
+    /** See journal/limits-of-partial-results.md. */
+    @Test
+    @ExpectedFailure("duration of the last read")
+    void equalReadIsNotSuspendedAtTheDeadlineOfAnEarlierOne() {
+        storeDeepDocuments(Layout.STRIPES, 10_000);
+        addDiskLatency(20 * MILLISECOND);
+        List<Subring> subrings = createShallowSubrings(50);
+        startRead(subrings);
+        cluster.runFor(100 * MILLISECOND);
+        startRead(subrings);
+        cluster.runFor(3400 * MILLISECOND);
+        long startNanos = getNanos();
+
+        Page page = awaitPage(startRead(subrings));
+
+        assertThat(page.subrings()).anyMatch(subring -> subring.cursor() != null);
+        assertThat(getNanos() - startNanos).as("duration of the last read").isGreaterThan(3000 * MILLISECOND);
     }
 
     /** A client of 0.3.0 states no remaining timeout, and cannot decode a suspension. */
@@ -198,17 +242,30 @@ class ExpensiveReadTest extends Scenario {
     }
 
     private Page readChildren(boolean isDescending, String cursor) {
-        CompletableFuture<Page> page = startRead(List.of(new Subring("", 1, 100, isDescending, null, null, cursor)));
+        return awaitPage(startRead(List.of(new Subring("", 1, 100, isDescending, null, null, cursor))));
+    }
+
+    private static List<Subring> createShallowSubrings(int subringCount) {
+        return IntStream.range(0, subringCount)
+                .mapToObj(index -> new Subring("", 1, 100, true, Integer.toString(index), null, null))
+                .toList();
+    }
+
+    private Page awaitPage(CompletableFuture<Page> page) {
         cluster.waitUntil("the page", page::isDone);
         return page.join();
     }
 
-    /** Bypasses the history, which cannot express a cursor that follows no document. */
     private CompletableFuture<Page> startRead(List<Subring> subrings) {
+        return startRead(subrings, 5000 * MILLISECOND);
+    }
+
+    /** Bypasses the history, which cannot express a cursor that follows no document. */
+    private CompletableFuture<Page> startRead(List<Subring> subrings, long timeoutNanos) {
         CompletableFuture<Page> page = new CompletableFuture<>();
         client.getProcess()
                 .getRouter()
-                .read(ORDERS, subrings, 5000 * MILLISECOND, page::complete, page::completeExceptionally);
+                .read(ORDERS, subrings, timeoutNanos, page::complete, page::completeExceptionally);
         return page;
     }
 
