@@ -32,6 +32,12 @@ public final class DurableReplica {
 
     ReplicaState state;
 
+    /**
+     * No checkpoint logs the applied entries up to this index again, because they can hold the text of documents whose erasure is due. A
+     * purge has omitted them, or they precede this process and so have an unknown age.
+     */
+    long purgedIndex;
+
     private boolean isSnapshotRecordUnsynced;
 
     /** The readable slices that no state machine can apply, until they are saved. */
@@ -48,6 +54,7 @@ public final class DurableReplica {
         this.state = state;
         this.sharedLog = sharedLog;
         this.recoveredCommitIndex = log.getCommitIndex();
+        this.purgedIndex = recoveredCommitIndex;
     }
 
     public ReplicaId getId() {

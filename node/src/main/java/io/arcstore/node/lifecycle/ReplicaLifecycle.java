@@ -217,13 +217,20 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
     }
 
     @Override
-    public void appendCheckpoint(long maxRetainedBytes) {
+    public void appendCheckpoint(boolean isPurge, long maxRetainedBytes) {
         appendListing();
         for (DurableReplica replica : listReplicasWithLog()) {
             long coveredIndex = getCoveredIndex(replica);
-            boolean isRetained = replica.getLog().getByteCount(0, coveredIndex) <= maxRetainedBytes / replicas.size();
             // The spilled entries are in a file that can be damaged.
-            replica.appendEntriesAfter(isRetained ? replica.getLog().getSpilledIndex() : coveredIndex);
+            long retainedIndex =
+                    Math.min(coveredIndex, Math.max(replica.getLog().getSpilledIndex(), replica.purgedIndex));
+            boolean isRetained =
+                    replica.getLog().getByteCount(retainedIndex, coveredIndex) <= maxRetainedBytes / replicas.size();
+            long previousIndex = isRetained ? retainedIndex : coveredIndex;
+            replica.appendEntriesAfter(previousIndex);
+            if (isPurge) {
+                replica.purgedIndex = previousIndex;
+            }
         }
     }
 

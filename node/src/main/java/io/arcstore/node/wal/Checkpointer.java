@@ -44,9 +44,9 @@ public final class Checkpointer {
 
         /**
          * Appends all that a recovery needs besides the document store as it is now, and up to {@code maxRetainedBytes} of the
-         * applied entries that other replicas lack.
+         * applied entries that other replicas lack. It never appends an entry that an earlier purge has omitted.
          */
-        void appendCheckpoint(long maxRetainedBytes);
+        void appendCheckpoint(boolean isPurge, long maxRetainedBytes);
     }
 
     private final SharedLog log;
@@ -150,7 +150,7 @@ public final class Checkpointer {
             observedEntryCount = log.getNonTickEntryCount();
         }
         log.getPeerLineages().markAllUnlogged();
-        source.appendCheckpoint(maxRetainedBytes);
+        source.appendCheckpoint(isPurge, maxRetainedBytes);
         entryCountAtCheckpoint = log.getEntryCount();
         log.runWhenDurable(() -> {
             recordBytesAtCheckpoint = log.getDurableRecordBytes();

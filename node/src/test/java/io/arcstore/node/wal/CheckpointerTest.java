@@ -145,7 +145,7 @@ class CheckpointerTest {
         }
 
         @Override
-        public void appendCheckpoint(long maxRetainedBytes) {}
+        public void appendCheckpoint(boolean isPurge, long maxRetainedBytes) {}
 
         @Override
         public void deleteBefore(long marker, Runnable onDeleted) {
