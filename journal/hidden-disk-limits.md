@@ -13,6 +13,13 @@ An independent tester **found** the first case, and a review reported the others
 
 **Not a bug.** One full owner refuses every put of its arc, also a shrinking one. Each put takes space in the log and in a new table until a compaction, and each owner must store it. An independent tester confirmed that.
 
+## A lost log on a full disk
+
+A review **found** that a start which recorded a lost `stores/log` exited with `IO_ERROR` if that write found no space or no inode. The rename and the new identity of a quarantine had the same gap.
+All three now release ballast and wait, like the other writes of a start.
+
+**Tests.** `DataDirectoryTest.lostLogIsRecordedOnAFullDisk` and `quarantineChangesTheDirectoryIdOnAFullDisk`.
+
 ## Open: deletes free nothing under a quota
 
 A review of the documented limits found this. The ballast holds the temporary space only below 16 GiB of spare bytes, and a quota does not show there.

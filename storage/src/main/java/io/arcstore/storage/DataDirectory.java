@@ -157,7 +157,7 @@ public final class DataDirectory implements AutoCloseable {
                 logDirectory.resolveSibling("documents"), disk, isNew, memoryBudgetBytes, eventLoop, onFatalError);
         try {
             if (isNew && documents.hasStoredBatches()) {
-                SegmentFiles.recordLostLog(logDirectory);
+                disk.runWithSpace(() -> SegmentFiles.recordLostLog(logDirectory));
             } else if (isNew
                     && Files.exists(getStartMarkerFile())
                     && listQuarantines().isEmpty()) {
@@ -193,8 +193,8 @@ public final class DataDirectory implements AutoCloseable {
     public Path quarantine() throws IOException {
         closeStores();
         Path target = createQuarantinePath();
-        Files.move(path.resolve(STORES_DIRECTORY), target, StandardCopyOption.ATOMIC_MOVE);
-        directoryId = identity.createIdentity();
+        disk.runWithSpace(() -> Files.move(path.resolve(STORES_DIRECTORY), target, StandardCopyOption.ATOMIC_MOVE));
+        directoryId = disk.retryWhileFull(identity::createIdentity);
         return target;
     }
 

@@ -113,6 +113,32 @@ class DataDirectoryTest {
         }
     }
 
+    /** The first write of the manifest goes to /dev/full, and fails with ENOSPC. */
+    @Test
+    void lostLogIsRecordedOnAFullDisk() throws IOException {
+        loseStore("log");
+        Path logDirectory = Files.createDirectory(path.resolve("stores/log"));
+        Files.createSymbolicLink(logDirectory.resolve("manifest.tmp"), Path.of("/dev/full"));
+        try (DataDirectory directory = DataDirectory.open(path, "n1")) {
+            ReplayTranscript transcript = new ReplayTranscript();
+            openStores(directory).log().replay(transcript);
+
+            assertThat(transcript.events).containsExactly(ReplayTranscript.LOSS);
+        }
+    }
+
+    @Test
+    void quarantineChangesTheDirectoryIdOnAFullDisk() throws IOException {
+        String directoryId = readDirectoryId(path);
+        loseStore("documents");
+        try (DataDirectory directory = DataDirectory.open(path, "n1")) {
+            Files.createSymbolicLink(path.resolve("identity.tmp"), Path.of("/dev/full"));
+
+            assertThat(directory.quarantine()).isNotEmptyDirectory();
+        }
+        assertThat(readDirectoryId(path)).isNotEqualTo(directoryId);
+    }
+
     @Test
     void lostDocumentStoreIsCorruptionAndQuarantineRestartsEmpty() throws IOException {
         String directoryId = readDirectoryId(path);
