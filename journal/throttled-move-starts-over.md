@@ -51,3 +51,13 @@ An independent tester ran a throttled move under a quota that `df` does not show
 **Still open.** Nothing tells the node its quota. In the same run, puts were still refused for about 3 s each time that the file reached it.
 
 **Test.** `ThrottledMoveTest.fullLeaderDropsItsTemporaryFile`.
+
+## A salvage read a damaged temporary file
+
+**Found by** a review, and confirmed in the simulator. A leader with damaged documents ended with `UnreadableEntryException` during `scrub --accept-loss`.
+
+**Cause.** `UnappliedLogReader` saves the applied entries of such a replica, also the spilled ones.
+
+**Fix.** It saves the readable entries, and logs the number of the others.
+
+**Test.** `ThrottledMoveTest.leaderPreparesASalvageAlthoughItsTemporaryFileIsDamaged`.

@@ -18,12 +18,17 @@ import io.arcstore.protocol.LoggedOutcomes;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.RaftLog;
+import io.arcstore.raft.UnreadableEntryException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Collects what a salvage needs from the log of one replica, and from those of the arcs that its unapplied entries split from it. */
 final class UnappliedLogReader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(UnappliedLogReader.class);
+
     private final ReplicaRegistry replicas;
     private final Topology topology;
     private final IntervalSet lostIntervals;
@@ -52,8 +57,8 @@ final class UnappliedLogReader {
                 long appliedIndex = machine == null ? log.getBaseIndex() : machine.getAppliedIndex();
                 // Without marks, the store has the effects of the applied entries.
                 boolean hasMarks = machine != null && machine.getDamage().hasMarks();
-                for (long index = log.getBaseIndex() + 1; hasMarks && index <= appliedIndex; index++) {
-                    UnappliedWrites.listWrites(log.getEntry(index)).forEach(this::addLostMutations);
+                if (hasMarks) {
+                    readAppliedEntries(arcId, log, appliedIndex);
                 }
                 if (machine != null) {
                     UnappliedWrites.forEachOpenWrite(machine, this::addIfAffected);
@@ -74,6 +79,23 @@ final class UnappliedLogReader {
     /** Returns the mutations in the lost intervals, and all from the first unapplied write that reads a lost document. */
     List<Mutation> getAffectedMutations() {
         return affectedMutations;
+    }
+
+    private void readAppliedEntries(long arcId, RaftLog log, long appliedIndex) {
+        long unreadableCount = 0;
+        for (long index = log.getBaseIndex() + 1; index <= appliedIndex; index++) {
+            try {
+                UnappliedWrites.listWrites(log.getEntry(index)).forEach(this::addLostMutations);
+            } catch (UnreadableEntryException _) {
+                unreadableCount++;
+            }
+        }
+        if (unreadableCount > 0) {
+            LOGGER.warn(
+                    "The salvage of arc {} cannot save {} applied entries from a damaged temporary file.",
+                    arcId,
+                    unreadableCount);
+        }
     }
 
     /** Returns the outcomes up to {@code appliedIndex}, which a child arc has inherited from its parent. */

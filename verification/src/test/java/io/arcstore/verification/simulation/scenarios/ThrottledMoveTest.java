@@ -3,8 +3,12 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Interval;
 import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.RepairRequest;
+import io.arcstore.protocol.RepairResponse;
 import io.arcstore.raft.RaftLog;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,6 +57,27 @@ class ThrottledMoveTest extends Scenario {
                 assertThat(log.getSpilledIndex()).isEqualTo(log.getBaseIndex());
                 getDisk(leaderId).setQuotaExhausted(false);
                 cluster.runFor(SECOND);
+            }
+        });
+    }
+
+    @Test
+    void leaderPreparesASalvageAlthoughItsTemporaryFileIsDamaged() {
+        assertMoveEnds(second -> {
+            if (second == 15) {
+                ArcReplica leader = inspector.findReplica("n1", ARC_ID);
+                Interval lost = Interval.ofDocument(inspector.getPosition(PROFILE));
+                callNode("n1", new RepairRequest.ReportDivergence(ARC_ID, lost));
+                cluster.waitUntil(
+                        "n1 has a mark", () -> leader.findMachine().getDamage().hasMarks());
+                RaftLog log = leader.getRaft().getLog();
+                assertThat(log.getSpilledIndex()).isGreaterThan(log.getBaseIndex());
+                getDisk("n1").getLog().damageTemporaryFiles();
+
+                assertThat(callNode("n1", new RepairRequest.PrepareReplay(ARC_ID, 1, List.of(lost))))
+                        .isInstanceOf(RepairResponse.OutcomeList.class);
+            } else if (second < 15) {
+                client.put(PROFILE, createValue(second)).awaitValue();
             }
         });
     }
