@@ -18,3 +18,5 @@ A review listed it as a lead. When a proxy dropped the connections of a gateway 
 **Failed attempt.** After a small write, 2 s of silence caused a heartbeat, and 5 s closed the connection. The same puts then succeeded in 5.4 to 6.4 s.
 But an independent tester showed that puts of 60 KB which needed 6 to 10 s on a slow link got `OUTCOME_UNKNOWN`, without any fault: the heartbeat queued behind
 the frame, and the retry competed with the bytes of the closed socket. That was worse, so we undid it. A write just after a silent drop can still time out.
+
+`NodeConnectionTest.droppedConnectionClosesInTimeForTheRetryOfAWrite` is an expected failure. A fix must also keep the connection of a write that is still in transit.

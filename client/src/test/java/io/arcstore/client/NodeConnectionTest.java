@@ -3,6 +3,7 @@ package io.arcstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Position;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ManualScheduler;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
@@ -102,6 +103,25 @@ class NodeConnectionTest {
 
         advanceSeconds(11);
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    /** The socket accepts the frame, and nothing answers. Only the end of the connection makes the router send the write again. */
+    @Test
+    @ExpectedFailure("whether the dropped connection is open")
+    void droppedConnectionClosesInTimeForTheRetryOfAWrite() {
+        channel.finishAndReleaseAll();
+        openConnection(new Hello.Client("secret", RequestClass.SMALL, 0, null));
+        Position root = new Position(new byte[Long.BYTES]);
+        Request write = new Request.Write(1, 1, new RequestId(1, 1), 0, false, false, root, List.of());
+        router.callNode(ADDRESS, write, ClientOptions.DEFAULT_WRITE_TIMEOUT.toNanos(), response -> {});
+        assertThat(channel.releaseOutbound()).isTrue();
+        assertThat(connection.getQueuedRequestCount()).isZero();
+
+        advanceSeconds(Math.toIntExact(ClientOptions.DEFAULT_WRITE_TIMEOUT.toSeconds()) - 1);
+
+        assertThat(channel.isOpen())
+                .as("whether the dropped connection is open 1 s before the write timeout")
+                .isFalse();
     }
 
     /** Sends nothing by itself. */
