@@ -34,3 +34,12 @@ An independent review of the tests found that a failed copy of such a range was 
 
 A rollback to 0.2.0 before that copy is complete still deletes the range. It exists before this release first runs, so no copy can precede it. The node logs `Do not roll this node back` after each failed copy.
 `rangeOfRelease030SurvivesARollbackBeforeItsCopyIsComplete` is an expected failure.
+
+An independent tester saw each restart add another copy of such a range, three of 62 MiB. Only the process knew that it had made one. The name of the file now has the epoch of the range instead of the time,
+and a node makes no copy if that file exists (`rangeOfRelease030IsCopiedOnce`).
+
+## Open: a copy can exhaust a quota every minute
+
+This is a lead from a review, not seen on real processes. The spare space does not show a quota. A copy that exceeds one takes all that is left until it fails and is deleted, and it is repeated every minute.
+Other writes can find the disk full meanwhile. Without the retries, a rollback would delete the range although the quota has been raised. A fix must reserve the measured size of the copy without taking the last bytes;
+we have not tried it. `retriesOfACopyDoNotExhaustAQuota` is an expected failure.

@@ -84,6 +84,11 @@ public final class SavedDirectory implements SavedFiles {
     }
 
     @Override
+    public boolean hasFile(String name) {
+        return Files.exists(pendingDirectory.resolve(name + SUFFIX)) || Files.exists(directory.resolve(name + SUFFIX));
+    }
+
+    @Override
     public synchronized void keepPendingFiles() throws IOException {
         for (Path file : listPaths(pendingDirectory, SUFFIX)) {
             Files.move(file, directory.resolve(file.getFileName()));

@@ -37,6 +37,20 @@ class SavedDirectoryTest {
         assertThat(files.listFiles()).extracting(SavedFile::recordCount).containsExactly(2L);
     }
 
+    @Test
+    void copyExistsFromItsCompletionAlsoAfterItIsKept() throws IOException {
+        SavedDirectory files = new SavedDirectory(directory);
+        files.writePendingFile("copy", sink -> {
+            sink.acceptLines(LINES);
+            assertThat(files.hasFile("copy")).isFalse();
+        });
+        assertThat(files.hasFile("copy")).isTrue();
+
+        files.keepPendingFiles();
+
+        assertThat(files.hasFile("copy")).isTrue();
+    }
+
     /** The second instance sees the directory as a process does that starts after a crash. */
     @Test
     void copyThatACrashInterruptsIsDeletedAtTheNextStart() throws IOException {

@@ -85,6 +85,15 @@ public final class RetainedRanges {
                 .orElse(null);
     }
 
+    /** Returns the highest {@code minEpoch} of the ranges that hold a part of {@code extent}, or 0. */
+    public long getLatestEpoch(Extent extent) {
+        return ranges.stream()
+                .filter(range -> holdsPartOf(range, extent))
+                .mapToLong(Arc::moveEpoch)
+                .max()
+                .orElse(0);
+    }
+
     /** Hands the documents of {@code extent} over to a state machine that the caller stores in the same batch. */
     public void releaseRange(Extent extent) {
         for (Arc range : List.copyOf(ranges)) {

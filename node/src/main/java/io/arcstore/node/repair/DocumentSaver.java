@@ -73,6 +73,10 @@ final class DocumentSaver {
                 callback);
     }
 
+    boolean hasCopy(RepairRequest.SaveIntervals request) {
+        return files.hasFile(getFileName(request));
+    }
+
     void deletePendingCopy(RepairRequest.SaveIntervals request) {
         try {
             files.deletePendingFile(getFileName(request));

@@ -151,8 +151,17 @@ final class RollbackCopies {
         long arcId = placement.arc().id();
         Extent extent = placement.arc().extent();
         RetainedRange range = replicas.getRetainedRanges().findRange(extent);
-        if (range != null && range.appliedIndex() == 0 && !isCopying && copiedArcIds.add(arcId)) {
-            saveCopy(createRequest(arcId, extent, replicas.getRetainedRanges().listIntervals(extent)), response -> {
+        if (range == null || range.appliedIndex() != 0 || isCopying || !copiedArcIds.add(arcId)) {
+            return;
+        }
+        // The documents of a range never change. With its epoch as the file id, a later process finds the copy.
+        RepairRequest.SaveIntervals request = new RepairRequest.SaveIntervals(
+                arcId,
+                replicas.getRetainedRanges().getLatestEpoch(extent),
+                extent.getKeyPrefix(),
+                replicas.getRetainedRanges().listIntervals(extent));
+        if (!saver.hasCopy(request)) {
+            saveCopy(request, response -> {
                 if (response instanceof Response.ErrorResponse error) {
                     LOGGER.error(
                             "Do not roll this node back before it has a replica of arc {}: {}", arcId, error.message());

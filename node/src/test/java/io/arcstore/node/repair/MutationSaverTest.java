@@ -97,6 +97,11 @@ class MutationSaverTest {
         }
 
         @Override
+        public boolean hasFile(String name) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void keepPendingFiles() {
             throw new UnsupportedOperationException();
         }

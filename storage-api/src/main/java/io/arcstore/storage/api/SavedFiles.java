@@ -29,6 +29,9 @@ public interface SavedFiles {
     /** Creates the pending file {@code name} with all lines of {@code source}, durably. A failure or a crash leaves no file. */
     void writePendingFile(String name, LineSource source) throws IOException;
 
+    /** Returns whether the file {@code name} exists, pending or permanent. */
+    boolean hasFile(String name);
+
     /** Makes the pending files permanent. */
     void keepPendingFiles() throws IOException;
 

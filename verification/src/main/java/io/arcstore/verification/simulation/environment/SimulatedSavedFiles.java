@@ -14,11 +14,13 @@ public final class SimulatedSavedFiles implements SavedFiles {
     private final Map<String, List<Line>> pendingFiles = new TreeMap<>();
     private final Map<String, List<Line>> permanentFiles = new TreeMap<>();
     private boolean isFailing;
+    private int failedWriteCount;
 
     @Override
     public void appendLines(String name, boolean isPending, List<Line> lines) throws IOException {
         for (Line line : lines) {
             if (isFailing) {
+                failedWriteCount++;
                 throw new IOException("no space left for " + name);
             }
             (isPending ? pendingFiles : permanentFiles)
@@ -32,6 +34,11 @@ public final class SimulatedSavedFiles implements SavedFiles {
         List<Line> lines = new ArrayList<>();
         source.emitLines(lines::addAll);
         appendLines(name, /* isPending= */ true, lines);
+    }
+
+    @Override
+    public boolean hasFile(String name) {
+        return pendingFiles.containsKey(name) || permanentFiles.containsKey(name);
     }
 
     @Override
@@ -59,6 +66,10 @@ public final class SimulatedSavedFiles implements SavedFiles {
 
     public void setFailing(boolean shouldFail) {
         isFailing = shouldFail;
+    }
+
+    public int getFailedWriteCount() {
+        return failedWriteCount;
     }
 
     /** Returns the lines of all permanent files. */

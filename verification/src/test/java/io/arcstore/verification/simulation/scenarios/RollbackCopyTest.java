@@ -77,6 +77,31 @@ class RollbackCopyTest extends OutcomeScenario {
     }
 
     @Test
+    void rangeOfRelease030IsCopiedOnce() {
+        startThirdOwnerWithRangeOfRelease030();
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+
+        restartThirdOwnerAfterFlush();
+        restartThirdOwnerAfterFlush();
+
+        assertOverrideSavesProfile();
+    }
+
+    /** The spare space does not show a quota, so the copy fails only once it has taken all that the quota allows. */
+    @Test
+    @ExpectedFailure("the writes that have exhausted the quota")
+    void retriesOfACopyDoNotExhaustAQuota() {
+        startThirdOwnerWithRangeOfRelease030();
+        int initialCount = cluster.getNode("n3").getSavedFiles().getFailedWriteCount();
+
+        cluster.runFor(70 * SECOND);
+
+        assertThat(cluster.getNode("n3").getSavedFiles().getFailedWriteCount())
+                .as("the writes that have exhausted the quota")
+                .isEqualTo(initialCount);
+    }
+
+    @Test
     void copyWaitsForTwiceItsSizeOfSpareSpace() {
         startThirdOwnerAfterSplit(false);
         getDisk("n3").setSpareBytes(100);
