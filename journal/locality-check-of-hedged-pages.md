@@ -6,6 +6,9 @@
 
 **Fix.** A named node without a request is accepted only in a page that names all owners of one of its arcs. As before, only owners may be named or contacted.
 
+**Review.** A second reader confirmed that the check is as strict as the promise, which is that only owners are contacted. The old check was right for 0.3.0, whose list omitted such nodes instead.
+A client that always named all owners would now pass it, but not `MarketplacePagesIT`.
+
 **Test.** `LocalityCheckTest`.
 
 ## Review

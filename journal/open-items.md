@@ -36,6 +36,11 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 
 None is confirmed.
 
+- If an unanswered scan was forwarded to a leader that its client did not know yet, `nodes` may omit that leader ([nodes-of-repeated-read.md](nodes-of-repeated-read.md)).
+- One machine snapshot that is restored with its `/dev/shm`, beside a stale paused leader, may form a quorum.
+- With several nodes per machine, 3 of 2,191 random layouts at factor 5 shared a machine needlessly, and 58 missed their byte shares.
+- A leader that loses its state machine before the next maintenance may read damaged spilled entries in `UnappliedLogReader.readLog` or `DurableReplica.listReadableSlices`.
+- Slow DNS lookups of four hosts at once delay a client's other connections.
 - An unfinished commit stays in the coordinator's state once its participant has split.
 - Once another program has taken the inodes of the compactions, a compaction of over 16 tables may fail, and restarts then use up the rest.
 - The source of a move that lasts over a day holds a RocksDB snapshot, which delays its erasure.

@@ -8,4 +8,5 @@
 
 **Fix.** A replica adopts the term of a pre-vote's last entry. That term has had a leader, so an earlier leader is obsolete. A returning follower still changes no term.
 
-**Test.** `DiskFaultTest.leaderThatMissedAMoveStepsDownAlthoughAnOldDiskFollowsIt`. It was not run on real processes.
+**Test.** `DiskFaultTest.leaderThatMissedAMoveStepsDownAlthoughAnOldDiskFollowsIt`. An independent tester showed the bug on real nodes of 0.3.0, in 6 and 7 of 60 arcs, and saw the fix pass.
+That took a leader which resumed before the restored node started, and a proxy that briefly held that node's bytes.
