@@ -22,6 +22,6 @@
 **Rejected.** Letting a client follow a moved controller, or the nodes that it knows. Restored machines can move their controller too, and have the same ids.
 
 **Cost.** A client that has used a fork needs a restart. Its report also stops a cluster whose controller has not moved since the fork, until `cluster recover`. Of two histories with an override each,
-the operator must empty one. Clients of 0.2.0 and 0.3.0 still guess. [A second change](unrecorded-fork-proof.md) revised the rules for reports and late nodes.
+the operator must empty one. Clients of 0.2.0 and 0.3.0 still guess. [A second change](unrecorded-fork-proof.md) revised the rules for reports and late nodes, and [a third](symmetric-histories.md) those for a quarantine.
 
 **Tests.** `HistoryTest`, `HistoryConflictsTest`, `ForkedHistoryTest.clientThatHasSeenARecoveryStopsAForkOfSnapshotsUntilAnOperatorChoosesIt` and `ForkedHistoryIT.restoredFirstDiskYieldsToOwnersThatWaitForItsVote`.

@@ -1,6 +1,7 @@
 # The proof against a fork was guessed or forgotten
 
 **Found by** independent testers on real processes, after [the previous change](guessed-order-of-histories.md). The last three rows come from reading the code.
+[A third change](symmetric-histories.md) replaced the rules for a proof, and removed its witnesses.
 
 **Invariant.** A divergent history stops a node until an override or a proof has answered it. Only such an answer quarantines a store or moves a client.
 
@@ -33,15 +34,11 @@ Release 0.3.0 served in both. A restart of the gateway answers nothing, so the s
 ## Limits
 
 - Before the finalization, a proof is only in the memory of the members. The fork's clients then need a restart, and stop a member that has restarted since.
-- If every member that knows a proof restarts while the controller waits for a late node of the fork, that node needs an empty data directory.
 - Of two overrides, a client's report stops only the one with the lower epoch. The clocks decide that if the later override had no evidence of the earlier one.
-- Snapshots of whole machines record no recovery, so the start of their fork is unknown. The valid side can still count as the fork if it moves its controller among the common members and has a power cut, and the fork moves its own to other nodes in a later epoch.
-  The two topologies equal those of a true handover, so a fix needs the past owners of the controller. Dropping that proof instead would leave a restored first disk waiting for an operator.
-  It is the expected failure `forkOfSnapshotsTakesNoControllerFromMembersThatNeverHadItThere`.
 
 An override lasts a minute on a node. `cluster recover --lost` still succeeded when an emptied owner needed two minutes for its copy, so that is unchanged.
 
 **Cost.** One epoch and about 60 bytes of topology per proven fork. A client of a fork that never met the valid history now also stops one whose controller has moved.
 
 **Tests.** `HistoryConflictsTest`, `ForkedHistoryIT`, and in `ForkedHistoryTest`: `forkOfAColdCopyStopsAtAClientsReportAlsoAfterItHasMovedItsController`, `forkKeepsItsDocumentsAndStopsServingWhenItMeetsTheValidHistory`,
-`lateNodeOfAForkYieldsAfterTheOtherWitnessesHaveLeft`, `removedNodeWithAnEarlierOverrideStopsNoOtherNode` and `overrideIsFinalForAClientThatHasSeenAnOverrideUnderAFastClock`.
+`lateNodeOfAForkYieldsAfterTheOthersHaveLeft`, `removedNodeWithAnEarlierOverrideStopsNoOtherNode` and `overrideIsFinalForAClientThatHasSeenAnOverrideUnderAFastClock`.

@@ -1,16 +1,19 @@
 package io.arcstore.model;
 
-import java.util.Set;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
  * Decides what a node with the topology {@code own} does about a divergent history.
  *
- * <p>Recoveries alone do not show which side is the fork: a recovery on old disks beside a running cluster leaves the same two
- * histories as restored machines beside a cluster that had a power cut. So a node stops serving unless it has evidence for its own
- * side, and gives up its stores only on proof against it.
+ * <p>Two runs from the same disks can happen in either order, so growth, removals and moves of the controller do not show which side
+ * is the fork. A node stops serving unless it has evidence for its own side, and gives up its stores only on proof against it. See
+ * journal/symmetric-histories.md.
  */
 public final class HistoryConflicts {
+    /** The controller proposes an epoch only after it has committed the previous one. */
+    private static final long MAX_UNCOMMITTED_EPOCHS = 1;
+
     private HistoryConflicts() {}
 
     /**
@@ -40,47 +43,46 @@ public final class HistoryConflicts {
         History rivalHistory = rival.getHistory();
         return history.divergesFrom(rivalHistory)
                 && !history.overrides(rivalHistory)
-                && !isSuperseded(
-                        /* own= */ rival,
-                        /* rival= */ own,
-                        Set.copyOf(getController(rival).owners()));
+                && !isSuperseded(/* own= */ rival, /* rival= */ own);
     }
 
     /**
-     * Returns whether {@code rival} overrides {@code own}, or the controller of {@code own} runs on nodes that had handed it over.
-     * Such nodes took part in {@code rival}, so their disks have gone back.
+     * Returns whether {@code rival} overrides {@code own}, or is proven to have run first.
      *
-     * @param witnessIds nodes that are running on the history of {@code own}
+     * <p>The proof is {@link #hasRunFirst}, which assumes that no machine was restored together with its watermark. No node can check
+     * that, so the proof applies only to a controller on one restored disk, and to one on nodes that {@code rival} has removed.
      */
-    public static boolean isSuperseded(Topology own, Topology rival, Set<String> witnessIds) {
+    public static boolean isSuperseded(Topology own, Topology rival) {
         History history = own.getHistory();
         History rivalHistory = rival.getHistory();
-        if (!history.divergesFrom(rivalHistory) || history.hasOverrideOutside(rivalHistory)) {
-            return false;
-        }
         if (rivalHistory.overrides(history)) {
             return true;
         }
-        long forkEpoch = history.getFirstRecoveryEpochOutside(rivalHistory);
-        long rivalForkEpoch = rivalHistory.getFirstRecoveryEpochOutside(history);
-        if (rivalForkEpoch < forkEpoch || history.hasSuperseded(rivalHistory) || hasRemovedController(own, rival)) {
-            return false;
-        }
-        Arc controller = getController(own);
-        Arc rivalController = getController(rival);
-        boolean hasOriginalOwners = controller.moveEpoch() < Math.min(forkEpoch, rivalController.moveEpoch());
-        if (hasRemovedController(rival, own)) {
-            // A fork can remove later owners while they are down, so that needs a rival which went on without a
-            // recovery.
-            return hasOriginalOwners || (forkEpoch < rivalForkEpoch && forkEpoch <= rivalController.moveEpoch());
-        }
-        return hasOriginalOwners
-                && hasMajority(
-                        controller,
-                        nodeId -> rival.findMember(nodeId) != null
-                                || rival.getCluster().removedNodeIds().contains(nodeId))
-                && hasMajority(rivalController, nodeId -> !controller.owners().contains(nodeId))
-                && hasMajority(controller, witnessIds::contains);
+        return history.divergesFrom(rivalHistory)
+                && !history.hasOverrideOutside(rivalHistory)
+                && !history.hasSuperseded(rivalHistory)
+                && hasRunFirst(rivalHistory, history)
+                && history.getFirstRecoveryEpochOutside(rivalHistory)
+                        <= getController(rival).moveEpoch()
+                && !hasRemovedController(own, rival)
+                && (hasRemovedController(rival, own) || hasReplicatedController(rival, own));
+    }
+
+    /**
+     * A controller that boots on copied disks records a recovery before it commits a new epoch. Only one uncommitted epoch from the
+     * copy can precede that. So a history that has passed the first recovery of {@code other} by more did not start on a copy.
+     */
+    private static boolean hasRunFirst(History history, History other) {
+        return history.getFirstRecoveryEpochOutside(other) - other.getFirstRecoveryEpochOutside(history)
+                > MAX_UNCOMMITTED_EPOCHS;
+    }
+
+    /** Returns whether {@code other} has its controller on one member of {@code grown}, whose own has a majority elsewhere. */
+    private static boolean hasReplicatedController(Topology grown, Topology other) {
+        List<String> ownerIds = getController(other).owners();
+        return ownerIds.size() == 1
+                && grown.findMember(ownerIds.get(0)) != null
+                && hasMajority(getController(grown), nodeId -> !ownerIds.contains(nodeId));
     }
 
     private static boolean hasRemovedController(Topology remover, Topology other) {

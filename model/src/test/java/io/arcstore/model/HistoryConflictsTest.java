@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.History.Recovery;
 import io.arcstore.model.testing.ExpectedFailure;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,18 +14,19 @@ class HistoryConflictsTest {
     private static final List<String> OLD_NODES = List.of("n1", "n2", "n3");
     private static final List<String> NEW_NODES = List.of("n4", "n5", "n6");
     private static final Recovery RECOVERY = new Recovery(2, 100, 1, 5000, false);
+    private static final Recovery LATER_RECOVERY = new Recovery(6, 100, 1, 5000, false);
 
     @ParameterizedTest
     @ValueSource(longs = {1000, 9000})
     void restoredFirstNodeYieldsToTheGrownClusterWhateverItsClock(long timeMillis) {
-        Topology valid = createTopology(OLD_NODES, 4, List.of(), RECOVERY);
+        Topology valid = createTopology(OLD_NODES, 4, List.of(), LATER_RECOVERY);
         Topology fork = createTopology(List.of("n1"), 1, List.of(), new Recovery(2, 200, 1, timeMillis, false));
 
         assertThat(fork.isNewerThan(valid)).isFalse();
         assertThat(HistoryConflicts.isDisputed(valid, fork)).isFalse();
         assertThat(HistoryConflicts.isDisputedByReport(fork.getHistory(), valid.getHistory()))
                 .isTrue();
-        assertThat(HistoryConflicts.isSuperseded(fork, valid, Set.of("n1"))).isTrue();
+        assertThat(HistoryConflicts.isSuperseded(fork, valid)).isTrue();
     }
 
     @Test
@@ -47,21 +47,46 @@ class HistoryConflictsTest {
     }
 
     @Test
-    void handoverIsProofOnlyWithAMajorityOfTheFormerOwners() {
-        Topology own = createTopology(OLD_NODES, 1, List.of(), RECOVERY);
-        Topology rival = createTopology(NEW_NODES, 4, List.of());
+    void bothSidesWaitIfEachHasBootedOnTheSameCopy() {
+        Recovery otherRecovery = new Recovery(2, 200, 1, 9000, false);
 
-        assertThat(HistoryConflicts.isSuperseded(own, rival, Set.of("n3", "n7")))
+        assertBothWait(
+                createTopology(List.of("n1"), 1, List.of(), RECOVERY),
+                createTopology(OLD_NODES, 4, List.of(), otherRecovery));
+        assertBothWait(
+                createTopology(OLD_NODES, 1, List.of(), RECOVERY),
+                createTopology(NEW_NODES, 4, OLD_NODES, otherRecovery));
+    }
+
+    /** The topologies equal those of a valid single node and a grown fork; see journal/symmetric-histories.md. */
+    @Test
+    @ExpectedFailure("the grown cluster stops")
+    void coldCopyOfTheFirstDiskDoesNotStopTheGrownCluster() {
+        Topology valid = createTopology(OLD_NODES, 4, List.of(), RECOVERY);
+        Topology fork = createTopology(List.of("n1"), 1, List.of(), new Recovery(2, 200, 1, 9000, false));
+
+        assertThat(HistoryConflicts.isDisputed(valid, fork))
+                .as("the grown cluster stops")
                 .isFalse();
-        assertThat(HistoryConflicts.isSuperseded(own, rival, Set.of("n2", "n3")))
-                .isTrue();
+    }
+
+    /** The fork is a machine that was restored with its watermark. The topologies equal those of a restored first disk. */
+    @Test
+    @ExpectedFailure("the valid history is superseded")
+    void grownForkOfASnapshotDoesNotSupersedeARebootedSingleNode() {
+        Topology valid = createTopology(List.of("n1"), 1, List.of(), RECOVERY);
+        Topology fork = createTopology(OLD_NODES, 4, List.of());
+
+        assertThat(HistoryConflicts.isSuperseded(valid, fork))
+                .as("the valid history is superseded")
+                .isFalse();
     }
 
     @Test
-    void controllerOnRemovedNodesIsSupersededWithoutAWitness() {
+    void controllerOnRemovedNodesIsSuperseded() {
         Topology own = createTopology(OLD_NODES, 1, List.of(), RECOVERY);
 
-        assertThat(HistoryConflicts.isSuperseded(own, createTopology(NEW_NODES, 4, OLD_NODES), Set.of()))
+        assertThat(HistoryConflicts.isSuperseded(own, createTopology(NEW_NODES, 4, OLD_NODES)))
                 .isTrue();
     }
 
@@ -76,20 +101,15 @@ class HistoryConflictsTest {
     @Test
     void forkOfSnapshotsTakesNoControllerFromNodesThatItHasNeverListed() {
         assertBothWait(
-                createTopology(NEW_NODES, 4, List.of(), new Recovery(6, 100, 1, 5000, false)),
+                createTopology(NEW_NODES, 4, List.of(), LATER_RECOVERY),
                 createTopology(List.of("n1", "n7", "n8"), 5, List.of()));
     }
 
     /** Both sides have moved the controller after a snapshot at epoch 3. A topology does not show the previous owners. */
     @Test
-    @ExpectedFailure("the valid history is superseded")
     void forkOfSnapshotsTakesNoControllerFromMembersThatNeverHadItThere() {
-        Topology valid = createTopology(OLD_NODES, 4, List.of(), new Recovery(6, 100, 1, 5000, false));
-        Topology fork = createTopology(NEW_NODES, 7, List.of());
-
-        assertThat(HistoryConflicts.isSuperseded(valid, fork, Set.copyOf(OLD_NODES)))
-                .as("the valid history is superseded")
-                .isFalse();
+        assertBothWait(
+                createTopology(OLD_NODES, 4, List.of(), LATER_RECOVERY), createTopology(NEW_NODES, 7, List.of()));
     }
 
     @Test
@@ -113,8 +133,7 @@ class HistoryConflictsTest {
         Topology recorded =
                 createTopology(OLD_NODES, 4, List.of(), new Recovery(9, 200, 1, 0, false, List.of(RECOVERY.id())));
 
-        assertThat(HistoryConflicts.isSuperseded(chosen, recorded, Set.of("n1")))
-                .isFalse();
+        assertThat(HistoryConflicts.isSuperseded(chosen, recorded)).isFalse();
         assertThat(chosen.isNewerThan(recorded)).isTrue();
     }
 
@@ -124,30 +143,17 @@ class HistoryConflictsTest {
     }
 
     private static void assertWaits(Topology own, Topology rival) {
-        Set<String> ownerIds =
-                Set.copyOf(own.getPlacement(Arc.CONTROLLER_ID).arc().owners());
         assertThat(rival.isNewerThan(own)).isFalse();
         assertThat(HistoryConflicts.isDisputed(own, rival)).isTrue();
-        assertThat(HistoryConflicts.isSuperseded(own, rival, ownerIds)).isFalse();
+        assertThat(HistoryConflicts.isSuperseded(own, rival)).isFalse();
     }
 
     private static Topology createTopology(
             List<String> ownerIds, long moveEpoch, List<String> removedNodeIds, Recovery... recoveries) {
-        List<Member> members = Stream.concat(OLD_NODES.stream(), ownerIds.stream())
+        List<String> memberIds = Stream.concat(OLD_NODES.stream(), ownerIds.stream())
                 .distinct()
                 .filter(id -> !removedNodeIds.contains(id))
-                .map(id -> new Member(id, id + ":7000", id, id, 1, false))
                 .toList();
-        ClusterState cluster = new ClusterState(1, ClusterSettings.DEFAULT, members, removedNodeIds, List.of());
-        for (Recovery recovery : recoveries) {
-            cluster = cluster.withRecovery(recovery);
-        }
-        List<Placement> placements = Stream.of(
-                        Arc.createInitial(Arc.CONTROLLER_ID, Arc.CONTROLLER_EXTENT, ownerIds)
-                                .withOwners(ownerIds, moveEpoch),
-                        Arc.createInitial(1, new Extent(new Interval(Position.MIN, Position.MAX), null), ownerIds))
-                .map(arc -> new Placement(moveEpoch, arc, ownerIds.get(0), Fence.NONE, null, null))
-                .toList();
-        return Topology.create(new TopologyDelta("cluster", 0, cluster.updatedEpoch() + 10, cluster, placements));
+        return HistoryFixtures.createTopology(20, memberIds, ownerIds, moveEpoch, removedNodeIds, List.of(recoveries));
     }
 }

@@ -313,7 +313,7 @@ public final class Node implements NodeEndpoint {
     @Override
     public void adoptTopology(TopologyDelta delta) {
         if (getTopology() != null) {
-            topologyService.onUpdate(delta, context.nodeId());
+            topologyService.onUpdate(delta);
             return;
         }
         if (bootstrap.createPreparedArcs(delta.clusterId())) {

@@ -24,7 +24,7 @@ record OverrideHandler(NodeContext context, ReplicaRegistry replicas, RepairServ
         if (guard.isRivalAnswering()) {
             return createRefusal(
                     ErrorCode.INVALID_REQUEST,
-                    "refuses the override, because a node with a later history of the cluster answers");
+                    "refuses the override, because a node with another history of the cluster answers");
         }
         if (!repair.keepDisconnectedWrites()) {
             return createRefusal(

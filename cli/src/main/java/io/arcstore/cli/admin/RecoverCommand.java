@@ -126,8 +126,9 @@ public final class RecoverCommand extends AdminCommand {
                 || otherSeeds.stream().anyMatch(seed -> hasLaterHistory(client, seed, own))) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,
-                    "a node with a later history of this cluster answers, and an override would discard its data."
-                            + " Start the other nodes of that history. To discard it instead, stop its nodes, wait 25 s and repeat the command");
+                    "a node with a later or conflicting history of this cluster answers, and an override would discard its data."
+                            + " If that history is the valid one, stop the nodes of this one instead, and use its seeds."
+                            + " To discard it, stop its nodes, wait 25 s and repeat the command");
         }
     }
 

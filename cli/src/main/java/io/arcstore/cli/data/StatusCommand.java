@@ -63,8 +63,8 @@ public final class StatusCommand extends ClientCommand {
         }
         String remedy = summary.isRivalAnswering()
                 ? "Start all nodes of both histories. If this message remains, choose one as in 'Old copies of disks' in the manual."
-                : "If other disks have the valid data, start their nodes. If those are gone for good, or these disks are the valid ones"
-                        + " and a client has used a fork, run 'arcstore cluster recover'.";
+                : "If other disks have the valid data, start their nodes. If those are gone for good, or these disks are the valid ones,"
+                        + " run 'arcstore cluster recover', with --lost for each stopped node that arcs wait for.";
         summary.stalenessEvidence()
                 .forEach(evidence ->
                         lines.add("Unavailable: the disks may be old copies, because " + evidence + ". " + remedy));

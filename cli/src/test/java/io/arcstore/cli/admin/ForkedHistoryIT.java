@@ -126,7 +126,8 @@ class ForkedHistoryIT {
         startNodes(List.of(4), "current", NEW_NODES);
         awaitStatus(OLD_NODES, "conflicts with this one");
         assertThat(run(OLD_NODES, "status").output()).doesNotContain("cluster recover");
-        run(OLD_NODES, "cluster", "recover").requireFailure(1, "a node with a later history of this cluster answers");
+        run(OLD_NODES, "cluster", "recover")
+                .requireFailure(1, "a node with a later or conflicting history of this cluster answers");
         startNodes(List.of(5, 6), "current", NEW_NODES);
 
         awaitExitOfOldNodes();

@@ -22,7 +22,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,9 +62,6 @@ public final class HistoryGuard {
 
     /** Null if only a client has reported {@link #rivalHistory}. */
     private @Nullable Topology rivalTopology;
-
-    /** The owners of the controller that run on this history and have met a rival. */
-    private final Set<String> witnessIds = new HashSet<>();
 
     private History.@Nullable Recovery overrideBeforeRival;
 
@@ -112,7 +108,7 @@ public final class HistoryGuard {
     /** Returns whether this node may give up its stores. */
     public boolean isRivalProven() {
         return rivalTopology != null
-                && HistoryConflicts.isSuperseded(context.topology().get(), rivalTopology, witnessIds);
+                && HistoryConflicts.isSuperseded(context.topology().get(), rivalTopology);
     }
 
     /** Returns whether an operator has just declared the history of this node the valid one. */
@@ -207,24 +203,20 @@ public final class HistoryGuard {
         overrideBeforeRival = context.topology().get().getCluster().findLastOverride();
     }
 
-    /** Takes the topology of a peer that runs on a divergent history, and the forks that this history is proven to supersede. */
-    void onDivergentPeer(String peerId, Topology other, List<Long> supersededIds) {
+    /** Takes the topology of a peer that runs on a divergent history. */
+    void onDivergentPeer(String peerId, Topology other) {
         Topology own = context.topology().get();
         if (HistoryConflicts.isSenderDismissed(own, context.nodeId(), other, peerId)) {
             return;
         }
-        supersededForks.onWitness(peerId, other);
-        boolean hadWitnesses = supersededIds.contains(own.getHistory().getFirstRecoveryIdOutside(other.getHistory()));
-        onDivergentTopology(
-                other, hadWitnesses ? own.getPlacement(Arc.CONTROLLER_ID).arc().owners() : List.of());
+        if (HistoryConflicts.isSuperseded(/* own= */ other, /* rival= */ own)) {
+            supersededForks.addFork(other.getHistory());
+        }
+        onDivergentTopology(other);
     }
 
-    /**
-     * Takes the topology of a history that diverges from the one of this node.
-     *
-     * @param otherWitnessIds nodes that have met {@code other} while they ran on the history of this node
-     */
-    void onDivergentTopology(Topology other, List<String> otherWitnessIds) {
+    /** Takes the topology of a history that diverges from the one of this node. */
+    void onDivergentTopology(Topology other) {
         Topology own = context.topology().get();
         if (!HistoryConflicts.isDisputed(own, other)) {
             return;
@@ -232,23 +224,15 @@ public final class HistoryGuard {
         lastRivalAnswerNanos = context.getNanos();
         endOverride();
         boolean wasProven = isRivalProven();
-        List<String> ownerIds = own.getPlacement(Arc.CONTROLLER_ID).arc().owners();
-        boolean hasNewWitness = witnessIds.addAll(Stream.concat(Stream.of(context.nodeId()), otherWitnessIds.stream())
-                .filter(ownerIds::contains)
-                .toList());
         // The owners in an outdated topology may never answer.
         boolean hasNewOwners = rivalTopology != null
                 && other.isNewerThan(rivalTopology)
                 && other.getPlacement(Arc.CONTROLLER_ID).arc().moveEpoch()
                         != rivalTopology.getPlacement(Arc.CONTROLLER_ID).arc().moveEpoch();
-        boolean isNewlyProven = (!wasProven || hasNewOwners) && HistoryConflicts.isSuperseded(own, other, witnessIds);
-        boolean isNewRival = rivalTopology == null || hasNewOwners || isNewlyProven;
-        if (isNewRival) {
+        boolean isNewlyProven = (!wasProven || hasNewOwners) && HistoryConflicts.isSuperseded(own, other);
+        if (rivalTopology == null || hasNewOwners || isNewlyProven) {
             setRivalHistory(other.getHistory());
             rivalTopology = other;
-        }
-        // A new witness may have started after this owner forwarded the topology.
-        if (isNewRival || (hasNewWitness && ownerIds.contains(context.nodeId()))) {
             PeerMessage update = new PeerMessage.TopologyUpdate(other.getDeltaSince(0));
             listOtherMemberIds().forEach(nodeId -> context.outbox().sendLarge(nodeId, update));
         }
@@ -367,7 +351,6 @@ public final class HistoryGuard {
                 || !Objects.equals(overrideBeforeRival, topology.getCluster().findLastOverride())) {
             rivalHistory = null;
             rivalTopology = null;
-            witnessIds.clear();
         }
     }
 

@@ -2,43 +2,27 @@ package io.arcstore.node.topology;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.History;
-import io.arcstore.model.HistoryConflicts;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.protocol.PeerMessage;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The forks that the history of this node is proven to supersede, each by the id of its first recovery. The proof needs the running
- * nodes of the fork, and is gone once they have quarantined their stores. So the members keep the result in memory until the
+ * The forks that the history of this node is proven to supersede, each by the id of its first recovery. The proof needs the topology
+ * of the fork, which is gone once its nodes have quarantined their stores. So the members keep the result in memory until the
  * controller has recorded it in {@link History.Recovery#supersededIds}.
  */
 final class SupersededForks {
     private final NodeContext context;
     private final Runnable onAdded;
     private final Set<Long> recoveryIds = new TreeSet<>();
-    private final Map<Long, Set<String>> witnessIdsByRecoveryId = new HashMap<>();
 
     SupersededForks(NodeContext context, Runnable onAdded) {
         this.context = context;
         this.onAdded = onAdded;
-    }
-
-    /** Takes the topology of the node {@code witnessId}, which runs on a divergent history. */
-    void onWitness(String witnessId, Topology other) {
-        Topology own = context.topology().get();
-        Set<String> witnessIds = witnessIdsByRecoveryId.computeIfAbsent(
-                other.getHistory().getFirstRecoveryIdOutside(own.getHistory()), _ -> new HashSet<>());
-        witnessIds.add(witnessId);
-        if (HistoryConflicts.isSuperseded(/* own= */ other, /* rival= */ own, witnessIds)) {
-            addFork(other.getHistory());
-        }
     }
 
     /** Adds a history that is proven to be superseded, and sends the result to all members. */

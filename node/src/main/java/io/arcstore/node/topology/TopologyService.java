@@ -125,14 +125,13 @@ public final class TopologyService {
 
     /** Takes the {@code update} of a peer on the history of this node. */
     public void onPeerUpdate(String peerId, TopologyUpdate update) {
-        onUpdate(update.delta(), peerId);
+        onUpdate(update.delta());
         historyGuard.getSupersededForks().addRecoveryIds(update.supersededIds());
     }
 
-    /** {@code witnessId} is the sender of {@code delta} if that is on the history of this node, and otherwise this node. */
-    public void onUpdate(TopologyDelta delta, String witnessId) {
+    public void onUpdate(TopologyDelta delta) {
         if (delta.baseEpoch() == 0 && context.topology().get().divergesFrom(delta)) {
-            historyGuard.onDivergentTopology(Topology.create(delta), List.of(witnessId));
+            historyGuard.onDivergentTopology(Topology.create(delta));
         }
         boolean isNew = context.topology().get().canApply(delta);
         context.topology().adopt(delta);
@@ -178,11 +177,11 @@ public final class TopologyService {
             Topology other = Topology.create(delta);
             // Otherwise the peer only forwards the topology of a third history.
             if (other.getHistory().isConsistentWith(frame.epoch(), frame.recoveryId())) {
-                historyGuard.onDivergentPeer(peerId, other, update.supersededIds());
+                historyGuard.onDivergentPeer(peerId, other);
                 return;
             }
         }
-        onUpdate(delta, context.nodeId());
+        onUpdate(delta);
     }
 
     private void requestConfirmation(Runnable onCurrent) {

@@ -105,7 +105,7 @@ class ForkedHistoryTest {
 
     @Test
     void forkKeepsItsDocumentsAndStopsServingWhenItMeetsTheValidHistory() {
-        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+        removeNodes(cluster.createClient(), OLD_NODES);
         long validEpoch = cluster.getTopology().getEpoch();
         SimulatedClient informed = cluster.createClient();
         informed.awaitJson(PROFILE);
@@ -146,9 +146,8 @@ class ForkedHistoryTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void lateNodeOfAForkYieldsAfterTheOtherWitnessesHaveLeft(boolean hasValidLeader) {
-        moveArc(1, List.of("n3", "n4", "n5"));
-        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+    void lateNodeOfAForkYieldsAfterTheOthersHaveLeft(boolean hasValidLeader) {
+        removeNodes(cluster.createClient(), OLD_NODES);
         NEW_NODES.forEach(nodeId -> cluster.getNode(nodeId).kill());
         cutPowerOfOldNodes();
         restoreOldDisks();
@@ -165,8 +164,38 @@ class ForkedHistoryTest {
 
         cluster.getNode("n3").start();
         cluster.runFor(30 * SECOND);
+        // A removed node fetches the topology at an announcement, which the simulator does not send.
+        cluster.getNode("n3")
+                .getProcess()
+                .getEndpoint()
+                .adoptTopology(cluster.getInspector().findTopology("n4").getDeltaSince(0));
 
         assertThat(isRivalProven("n3")).isTrue();
+    }
+
+    @Test
+    void forkOnFormerOwnersOfTheControllerStopsBothSidesUntilAnOperatorChoosesOne() {
+        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+        SimulatedClient informed = cluster.createClient();
+        informed.awaitJson(PROFILE);
+        setNewNodesPaused(true);
+        cutPowerOfOldNodes();
+        restoreOldDisks();
+        cluster.runFor(30 * SECOND);
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"old\"");
+
+        setNewNodesPaused(false);
+        cluster.runFor(30 * SECOND);
+
+        assertThat(cluster.getNodeIds()).noneMatch(this::isRivalProven);
+        assertThat(informed.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).kill());
+        cluster.runFor(30 * SECOND);
+        callEveryNode(informed, new Request.DeclareNodesLost(List.of()));
+        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).start());
+        cluster.runFor(30 * SECOND);
+        assertThat(OLD_NODES).allMatch(this::isRivalProven);
+        assertThat(informed.awaitJson(PROFILE)).isEqualTo("\"new\"");
     }
 
     @Test

@@ -1,0 +1,49 @@
+# A grown fork quarantined the valid disk
+
+**Found by** an independent tester on real processes, after [two](guessed-order-of-histories.md) [changes](unrecorded-fork-proof.md) of the same rules. Release 0.3.0 passed the case, by its wall clocks.
+
+**Symptom.** A single node is powered off, copied and booted, and takes writes. The copy boots by mistake and grows to three nodes. When the valid disk returned, it quarantined its stores.
+The fork recorded that as a proof, and a gateway switched to it and returned overwritten documents.
+
+**Cause.** Both histories had their first recovery in the same epoch, and `HistoryConflicts` let the moved controller decide. A cold copy and its original are the same disk.
+Whatever one does, the other can do, so only the wall clocks show which ran first. The same holds if one side removes the nodes of the other.
+
+## The remaining rules
+
+A rule must hold against the swapped run, which produces the same two topologies in the other order. The valid history is the one that ran first from the last common epoch.
+
+| A history gives up its stores if | Why the swapped run does not exist |
+|---|---|
+| Only the other has an override. | The operator has chosen, so the order is irrelevant. |
+| Its first recovery since the common epoch is at least two epochs before that of the other, or the other has none. | In the swapped run the other starts on a copy, so its controller records a recovery before any new epoch. At most one uncommitted epoch of the copy precedes that. |
+| The other has recorded it as superseded. | Only the two rules above produce that record. |
+
+**The second rule has a premise:** no machine is restored together with `/dev/shm/arcstore-*`, which the manual tells operators to delete. Such a machine records no recovery, and then every pair of topologies has a swapped run.
+So the rule applies only where a promise needs it. The other history must have moved its controller since that recovery, and one of these must hold:
+
+- The recovered controller has a single owner, a member of the other history, whose controller has its majority elsewhere. This is one restored disk of a replicated cluster.
+- The other history has removed a majority of the recovered controller's owners, and the removal is not mutual.
+
+**Deleted.** Any proof between recoveries in the same or adjacent epochs, and the proof from a controller of several owners that were not removed.
+The latter also let a fork of snapshots quarantine a valid cluster that had moved its controller. The witnesses of a proof served only that rule, and are gone too.
+
+## Cost
+
+In the deleted cases both sides keep their stores and stop serving, until an operator stops one side and runs `cluster recover` on the other.
+`status` and the refusal of that command no longer assume that the other history is the valid one.
+
+## Open
+
+| Case | Why it stays | Expected failure in `HistoryConflictsTest` |
+|---|---|---|
+| The first disk of a grown cluster is restored from a copy that was taken between two boots, and recovers before a member reaches it. The cluster stops. | It is the swapped run of this bug. Serving would be a guess. | `coldCopyOfTheFirstDiskDoesNotStopTheGrownCluster` |
+| A fork of machines with their `/dev/shm` grows from one node, or removes the owners of the controller. The valid disks, rebooted since the snapshot, quarantine their stores. | It breaks the premise. Without the second rule, every restored first disk and every old disk of a removed controller would stop the cluster. | `grownForkOfASnapshotDoesNotSupersedeARebootedSingleNode` |
+
+A client's report gets no benefit from the second rule, since a grown fork of snapshots would then ignore the clients of the valid history.
+So a client of a quarantined fork stops the cluster if no proof is recorded: after a restart of the members before the finalization, or if release 0.3.0 quarantined the fork.
+Restart that client and then each node, or run `cluster recover`.
+
+## Tests
+
+`HistoryConflictsModelTest` enumerates one step before a copy and three on each side: power cuts, settings, joins, moves of the controller and removals. The side that ran first must never be superseded,
+and must always stop the other. It fails on the previous rules. `HistoryConflictsTest` and `ForkedHistoryTest.forkOnFormerOwnersOfTheControllerStopsBothSidesUntilAnOperatorChoosesOne` cover single cases.
