@@ -29,7 +29,7 @@ The latter also let a fork of snapshots quarantine a valid cluster that had move
 
 ## Cost
 
-In the deleted cases both sides keep their stores and stop serving, until an operator stops one side and runs `cluster recover` on the other.
+In the deleted cases both sides keep their stores and stop serving, until an operator stops one side and runs `cluster recover` on the other. During an upgrade, that command needs `--finalize-upgrade`.
 `status` and the refusal of that command no longer assume that the other history is the valid one.
 
 ## Open
@@ -38,10 +38,16 @@ In the deleted cases both sides keep their stores and stop serving, until an ope
 |---|---|---|
 | The first disk of a grown cluster is restored from a copy that was taken between two boots, and recovers before a member reaches it. The cluster stops. | It is the swapped run of this bug. Serving would be a guess. | `coldCopyOfTheFirstDiskDoesNotStopTheGrownCluster` |
 | A fork of machines with their `/dev/shm` grows from one node, or removes the owners of the controller. The valid disks, rebooted since the snapshot, quarantine their stores. | It breaks the premise. Without the second rule, every restored first disk and every old disk of a removed controller would stop the cluster. | `grownForkOfASnapshotDoesNotSupersedeARebootedSingleNode` |
+| Before the finalization, such a fork that has moved its controller ignores a client of the valid history, as in 0.3.0. That client still never uses it. | See below. | `reportStopsAGrownForkOfASnapshotBeforeTheFinalization` |
 
-A client's report gets no benefit from the second rule, since a grown fork of snapshots would then ignore the clients of the valid history.
-So a client of a quarantined fork stops the cluster if no proof is recorded: after a restart of the members before the finalization, or if release 0.3.0 quarantined the fork.
-Restart that client and then each node, or run `cluster recover`.
+## A report stopped a healed cluster before the finalization
+
+The same tester restored the first disk of a grown cluster, and connected a gateway to it. The node quarantined its stores, but no proof can be recorded before the finalization.
+After a power cut, or an upgrade from 0.3.0, the gateway's report stopped the cluster, and `cluster recover` needed the irreversible `--finalize-upgrade`.
+
+Until the finalization, a node now ignores a report if the second rule holds against it and the controller has moved since. That quarantines nothing and moves no client.
+From then on only an override or a recorded proof answers a report. So restart a client of an unrecorded fork before the finalization, or its report stops the cluster until `cluster recover`.
+The test is `reportOfARestoredFirstNodeDoesNotStopTheGrownClusterBeforeTheFinalization`.
 
 ## Tests
 

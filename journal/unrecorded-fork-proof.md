@@ -33,7 +33,7 @@ Release 0.3.0 served in both. A restart of the gateway answers nothing, so the s
 
 ## Limits
 
-- Before the finalization, a proof is only in the memory of the members. The fork's clients then need a restart, and stop a member that has restarted since.
+- Before the finalization, a proof is only in the memory of the members. The fork's clients then need a restart, and [can stop](symmetric-histories.md) a member that has restarted since.
 - Of two overrides, a client's report stops only the one with the lower epoch. The clocks decide that if the later override had no evidence of the earlier one.
 
 An override lasts a minute on a node. `cluster recover --lost` still succeeded when an emptied owner needed two minutes for its copy, so that is unchanged.

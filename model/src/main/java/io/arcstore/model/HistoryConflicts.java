@@ -14,17 +14,29 @@ public final class HistoryConflicts {
     /** The controller proposes an epoch only after it has committed the previous one. */
     private static final long MAX_UNCOMMITTED_EPOCHS = 1;
 
+    /** The first format version with {@link History.Recovery#supersededIds}. */
+    private static final int PROOF_FORMAT_VERSION = 6;
+
     private HistoryConflicts() {}
 
     /**
-     * Returns whether a client that has seen {@code reported} stops a node on {@code own}. Nothing in a topology refutes a report,
-     * because a fork can grow and move its controller like the valid history.
+     * Returns whether a client that has seen {@code reported} stops a node on {@code own}. Only an override or a recorded proof
+     * answers a report, because a fork of snapshots can grow and move its controller like the valid history. Before the
+     * finalization neither can be recorded, so {@link #hasMovedControllerAfterCopy} suffices.
      */
-    public static boolean isDisputedByReport(History own, History reported) {
+    public static boolean isDisputedByReport(Topology own, History reported) {
+        History history = own.getHistory();
         // An override skips the epochs in its evidence. They decide only whether the node waits: the client stays with
         // its history.
-        boolean isOverriddenLater = own.hasOverrideOutside(reported) && own.epoch() >= reported.epoch();
-        return own.divergesFrom(reported) && !own.overrides(reported) && !isOverriddenLater;
+        boolean isOverriddenLater = history.hasOverrideOutside(reported) && history.epoch() >= reported.epoch();
+        boolean isUnrecordableFork = own.getCluster().getVersion().enabled() < PROOF_FORMAT_VERSION
+                && !reported.hasOverrideOutside(history)
+                && !reported.hasSuperseded(history)
+                && hasMovedControllerAfterCopy(own, reported);
+        return history.divergesFrom(reported)
+                && !history.overrides(reported)
+                && !isOverriddenLater
+                && !isUnrecordableFork;
     }
 
     /**
@@ -49,8 +61,9 @@ public final class HistoryConflicts {
     /**
      * Returns whether {@code rival} overrides {@code own}, or is proven to have run first.
      *
-     * <p>The proof is {@link #hasRunFirst}, which assumes that no machine was restored together with its watermark. No node can check
-     * that, so the proof applies only to a controller on one restored disk, and to one on nodes that {@code rival} has removed.
+     * <p>The proof is {@link #hasMovedControllerAfterCopy}, which assumes that no machine was restored together with its watermark.
+     * No node can check that, so the proof applies only to a controller on one restored disk, and to one on nodes that {@code rival}
+     * has removed.
      */
     public static boolean isSuperseded(Topology own, Topology rival) {
         History history = own.getHistory();
@@ -61,20 +74,22 @@ public final class HistoryConflicts {
         return history.divergesFrom(rivalHistory)
                 && !history.hasOverrideOutside(rivalHistory)
                 && !history.hasSuperseded(rivalHistory)
-                && hasRunFirst(rivalHistory, history)
-                && history.getFirstRecoveryEpochOutside(rivalHistory)
-                        <= getController(rival).moveEpoch()
+                && hasMovedControllerAfterCopy(rival, history)
                 && !hasRemovedController(own, rival)
                 && (hasRemovedController(rival, own) || hasReplicatedController(rival, own));
     }
 
     /**
-     * A controller that boots on copied disks records a recovery before it commits a new epoch. Only one uncommitted epoch from the
+     * Returns whether {@code other} has booted on a copy of the disks of {@code topology}, which has since moved its controller.
+     *
+     * <p>A controller that boots on copied disks records a recovery before it commits a new epoch. Only one uncommitted epoch from the
      * copy can precede that. So a history that has passed the first recovery of {@code other} by more did not start on a copy.
      */
-    private static boolean hasRunFirst(History history, History other) {
-        return history.getFirstRecoveryEpochOutside(other) - other.getFirstRecoveryEpochOutside(history)
-                > MAX_UNCOMMITTED_EPOCHS;
+    private static boolean hasMovedControllerAfterCopy(Topology topology, History other) {
+        History history = topology.getHistory();
+        long forkEpoch = other.getFirstRecoveryEpochOutside(history);
+        return history.getFirstRecoveryEpochOutside(other) - forkEpoch > MAX_UNCOMMITTED_EPOCHS
+                && forkEpoch <= getController(topology).moveEpoch();
     }
 
     /** Returns whether {@code other} has its controller on one member of {@code grown}, whose own has a majority elsewhere. */

@@ -58,8 +58,10 @@ class HistoryConflictsModelTest {
             return states;
         }
 
+        /** A finalization only makes more reports stop a node, so the initial version is the stricter case. */
         Topology toTopology() {
-            return HistoryFixtures.createTopology(epoch, memberIds, ownerIds, moveEpoch, removedIds, recoveries);
+            return HistoryFixtures.withInitialVersion(
+                    HistoryFixtures.createTopology(epoch, memberIds, ownerIds, moveEpoch, removedIds, recoveries));
         }
     }
 
@@ -94,7 +96,7 @@ class HistoryConflictsModelTest {
                 if (HistoryConflicts.isSuperseded(valid, fork)
                         || fork.isNewerThan(valid)
                         || !HistoryConflicts.isDisputed(fork, valid)
-                        || !HistoryConflicts.isDisputedByReport(fork.getHistory(), valid.getHistory())) {
+                        || !HistoryConflicts.isDisputedByReport(fork, valid.getHistory())) {
                     throw new AssertionError(
                             "the fork " + fork.getDeltaSince(0) + " is preferred to " + valid.getDeltaSince(0));
                 }

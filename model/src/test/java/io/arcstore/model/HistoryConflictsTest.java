@@ -24,7 +24,7 @@ class HistoryConflictsTest {
 
         assertThat(fork.isNewerThan(valid)).isFalse();
         assertThat(HistoryConflicts.isDisputed(valid, fork)).isFalse();
-        assertThat(HistoryConflicts.isDisputedByReport(fork.getHistory(), valid.getHistory()))
+        assertThat(HistoryConflicts.isDisputedByReport(fork, valid.getHistory()))
                 .isTrue();
         assertThat(HistoryConflicts.isSuperseded(fork, valid)).isTrue();
     }
@@ -119,12 +119,37 @@ class HistoryConflictsTest {
         Topology recorded =
                 createTopology(OLD_NODES, 4, List.of(), new Recovery(9, 200, 1, 0, false, List.of(RECOVERY.id())));
 
-        assertThat(HistoryConflicts.isDisputedByReport(grown.getHistory(), fork.getHistory()))
+        assertThat(HistoryConflicts.isDisputedByReport(grown, fork.getHistory()))
                 .isTrue();
         assertThat(grown.isNewerThan(fork)).isFalse();
-        assertThat(HistoryConflicts.isDisputedByReport(recorded.getHistory(), fork.getHistory()))
+        assertThat(HistoryConflicts.isDisputedByReport(recorded, fork.getHistory()))
                 .isFalse();
         assertThat(recorded.isNewerThan(fork)).isTrue();
+    }
+
+    @Test
+    void reportOfARestoredFirstNodeDoesNotStopTheGrownClusterBeforeTheFinalization() {
+        Topology fork = createTopology(List.of("n1"), 1, List.of(), RECOVERY);
+        Topology grown = HistoryFixtures.withInitialVersion(createTopology(OLD_NODES, 4, List.of()));
+        Topology chosen = createTopology(List.of("n1"), 1, List.of(), new Recovery(2, 300, 1, 0, true));
+
+        assertThat(HistoryConflicts.isDisputedByReport(grown, fork.getHistory()))
+                .isFalse();
+        assertThat(HistoryConflicts.isDisputedByReport(grown, chosen.getHistory()))
+                .isTrue();
+        assertThat(grown.isNewerThan(fork)).isFalse();
+    }
+
+    /** The topologies equal those of the previous test; see journal/symmetric-histories.md. */
+    @Test
+    @ExpectedFailure("the fork stops")
+    void reportStopsAGrownForkOfASnapshotBeforeTheFinalization() {
+        Topology valid = createTopology(List.of("n1"), 1, List.of(), RECOVERY);
+        Topology fork = HistoryFixtures.withInitialVersion(createTopology(OLD_NODES, 4, List.of()));
+
+        assertThat(HistoryConflicts.isDisputedByReport(fork, valid.getHistory()))
+                .as("the fork stops")
+                .isTrue();
     }
 
     @Test

@@ -164,7 +164,7 @@ public final class HistoryGuard {
             supersededForks.notifyController();
             return;
         }
-        if (rivalHistory == null && HistoryConflicts.isDisputedByReport(own.getHistory(), history)) {
+        if (rivalHistory == null && HistoryConflicts.isDisputedByReport(own, history)) {
             yieldToReport(report);
         } else if (history.epoch() > reportedHistory.epoch() && !history.divergesFrom(own.getHistory())) {
             reportedHistory = history;
