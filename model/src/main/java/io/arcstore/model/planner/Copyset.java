@@ -61,11 +61,14 @@ final class Copyset {
                 && countConflicts(receiver, donor) <= countConflicts(donor, donor);
     }
 
-    /** Scores the zones and machines that {@code node} shares with the remaining owners other than {@code excluded}. */
+    /**
+     * Scores the zones and machines that {@code node} shares with the owners other than {@code excluded}. An evacuating
+     * owner counts too, because it keeps its replica for as long as no suitable node can receive it.
+     */
     int countConflicts(PlannedNode node, PlannedNode excluded) {
         int conflicts = 0;
         for (PlannedNode owner : owners) {
-            if (owner.index != excluded.index && !owner.isEvacuating) {
+            if (owner.index != excluded.index) {
                 conflicts += owner.zoneIndex == node.zoneIndex ? ZONE_CONFLICT : 0;
                 conflicts += owner.machineIndex == node.machineIndex ? 1 : 0;
             }
