@@ -10,11 +10,13 @@ import io.arcstore.model.planner.MemberValidator;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ final class AdminEdits {
     private static final long MIN_MIGRATION_BYTES_PER_SECOND = 1024;
     private static final long MIN_ARC_BYTES = 1024;
     private static final long MIN_REBUILD_DELAY_MILLIS = 1000;
+    private static final String ZONE_REFUSAL_ADVICE =
+            "; add a node to the zone first, or, to remove a whole zone, stop its"
+                    + " nodes and repeat the command once the rebuild delay has passed and their replicas are rebuilt";
 
     private AdminEdits() {}
 
@@ -113,8 +118,14 @@ final class AdminEdits {
             throw createRefusal("nodeIds is empty; expected at least one node to remove");
         }
         int replicationFactor = topology.getSettings().replicationFactor();
-        long requiredZoneCount = Math.min(replicationFactor, countStayingZones(members));
-        int allowedReplicasPerZone = countReplicasPerZone(members, replicationFactor);
+        // Only a separation that the members allow and that some arc has must be kept.
+        List<Collection<Long>> distributions = listZoneDistributions(topology);
+        long requiredZoneCount = Math.min(
+                Math.min(replicationFactor, countStayingZones(members)),
+                distributions.stream().mapToInt(Collection::size).max().orElseThrow());
+        long allowedReplicasPerZone = Math.max(
+                countReplicasPerZone(members, replicationFactor),
+                distributions.stream().mapToLong(Collections::max).min().orElseThrow());
         for (String nodeId : nodeIds) {
             if (!isRemoved(topology, nodeId)) {
                 Member member = topology.getMember(nodeId);
@@ -129,22 +140,33 @@ final class AdminEdits {
         }
         long zoneCount = countStayingZones(members);
         if (zoneCount < requiredZoneCount) {
-            throw createRefusal(prefix + "zones: " + zoneCount + " where each arc now spans " + requiredZoneCount
-                    + "; add a node to the zone first");
+            throw createRefusal(prefix + "zones: " + zoneCount + " where an arc now spans " + requiredZoneCount
+                    + ZONE_REFUSAL_ADVICE);
         }
         int replicasPerZone = countReplicasPerZone(members, replicationFactor);
         if (replicasPerZone > allowedReplicasPerZone) {
             throw createRefusal(prefix + "nodes in a zone: another would hold " + replicasPerZone
-                    + " replicas of each arc instead of " + allowedReplicasPerZone + "; add a node to the zone first");
+                    + " replicas of each arc instead of " + allowedReplicasPerZone + ZONE_REFUSAL_ADVICE);
         }
+    }
+
+    /** Returns the number of replicas in each zone, for each distinct list of current or target owners. */
+    private static List<Collection<Long>> listZoneDistributions(Topology topology) {
+        return topology.getPlacements().stream()
+                .flatMap(row -> Stream.of(row.arc().owners(), row.getTargetOwners()))
+                .distinct()
+                .map(owners -> countByZone(owners.stream().map(topology::getMember)))
+                .toList();
+    }
+
+    private static Collection<Long> countByZone(Stream<Member> members) {
+        return members.collect(Collectors.groupingBy(Member::zone, Collectors.counting()))
+                .values();
     }
 
     /** Returns how many replicas of an arc its fullest zone holds if they are spread as evenly as the staying members allow. */
     private static int countReplicasPerZone(List<Member> members, int replicationFactor) {
-        Collection<Long> zoneSizes = members.stream()
-                .filter(member -> !member.isLeaving())
-                .collect(Collectors.groupingBy(Member::zone, Collectors.counting()))
-                .values();
+        Collection<Long> zoneSizes = countByZone(members.stream().filter(member -> !member.isLeaving()));
         return IntStream.range(1, replicationFactor)
                 .filter(limit -> zoneSizes.stream()
                                 .mapToLong(size -> Math.min(size, limit))

@@ -1,0 +1,53 @@
+package io.arcstore.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerRequest.AddNodes;
+import io.arcstore.protocol.ControllerRequest.RemoveNodes;
+import io.arcstore.protocol.ControllerRequest.ReplaceNode;
+import io.arcstore.protocol.Response;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ZoneRemovalTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void onlyNodeOfAZoneCanBeReplacedOnceItsReplicasAreRebuilt(int zoneCount) {
+        FakeCluster zoned = new FakeCluster(4, zoneCount);
+        zoned.call(new ControllerRequest.ChangeSettings(null, null, 60_000L));
+        zoned.changeMembers(new AddNodes(null, List.of(FakeCluster.createMember("n5", "mistyped"))));
+        zoned.runUntilBacklogIsZero();
+        zoned.addNode("n6");
+        ReplaceNode change = new ReplaceNode("n5", "n6");
+        zoned.downNodes.add("n5");
+        zoned.runForSeconds(30);
+        Response earlyResponse = zoned.changeMembers(change);
+
+        zoned.runUntil(() -> zoned.getTopology().getPlacements().stream()
+                .noneMatch(row -> row.arc().owners().contains("n5")));
+
+        assertThat(zoned.changeMembers(change)).isNotInstanceOf(Response.ErrorResponse.class);
+        zoned.runUntil(() -> zoned.getTopology().findMember("n5") == null);
+        assertThat(earlyResponse)
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.message()).contains("too few zones", "rebuild delay"));
+    }
+
+    @Test
+    void emptyNodeCannotBeRemovedWhileALeavingZoneWaitsForIt() {
+        FakeCluster zoned = new FakeCluster(3, 3);
+        zoned.downNodes.add("n4");
+        zoned.changeMembers(new AddNodes(null, List.of(FakeCluster.createMember("n4", "z3"))));
+        zoned.addNode("n5");
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n3")))).isNotInstanceOf(Response.ErrorResponse.class);
+
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n4"))))
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.message()).contains("too few zones"));
+    }
+}

@@ -1,0 +1,15 @@
+# A node with a mistyped zone could not be removed
+
+**Found by** an independent tester.
+
+**Symptom.** In a cluster of one or two zones, a node that had joined with another zone could be neither removed nor replaced, even when it was dead and held no replica. It then blocked every `resume`.
+
+**Cause.** `AdminEdits.removeNodes` took the separation that the members allow for the one that the arcs have.
+
+**Fix.** A removal is refused only if some arc has the separation that would be lost, among its owners or the targets of its move. The error names the way out: stop the zone's nodes and wait for the rebuild.
+
+**Rejected.** Ignoring the zones that hold no replica. It would accept the removal of an empty node for which the replicas of a leaving zone are waiting.
+
+**Test.** `ZoneRemovalTest`.
+
+**Cost.** A zone that has been down for the rebuild delay and rebuilt elsewhere can now be removed. A running node that is alone in its zone must still be stopped first, which leaves its arcs without that copy until the rebuild.
