@@ -4,7 +4,7 @@
 
 **Cause.** The topology poll preferred connected nodes. The isolated node always answered, so the gateway never asked another.
 
-**Fix.** The poll of every 5 s asks a random member.
+**Fix.** The poll of every 5 s asks a random member. A second tester showed that it still skipped every member whose connection had once closed, as in a rolling restart. It now also pings one of those.
 
 **Cost.** An idle client eventually connects to every member, as a busy one does: at most one new connection per I/O thread in 5 s.
 

@@ -62,6 +62,11 @@ final class ClusterMonitor {
                     known.getCluster().members().stream().map(Member::address).collect(Collectors.toSet());
             peers.removeIf(peer -> !addresses.contains(peer.address));
         }
+        // A peer counts as down until it answers, and an idle router has no call that would ask it.
+        peers.stream()
+                .filter(peer -> peer.isDown() || peer.isSilent())
+                .findFirst()
+                .ifPresent(peer -> ping(peer, dispatcher.getNanos()));
         dispatcher.start(new TopologyCall(dispatcher, table, this, peers, timeoutNanos, topology -> {}, failure -> {}));
     }
 

@@ -2,6 +2,7 @@ package io.arcstore.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ManualScheduler;
 import io.arcstore.protocol.Request;
@@ -19,12 +20,30 @@ class TopologyPollTest {
 
     @Test
     void idleRouterLearnsAnEpochThatItsConnectedNodeLacks() {
-        for (int pollCount = 0; pollCount < 10; pollCount++) {
+        runPolls(10);
+
+        assertThat(router.findTopology()).extracting(Topology::getEpoch).isEqualTo(2L);
+    }
+
+    @Test
+    void idleRouterAsksNodesThatHaveRestarted() {
+        runPolls(1);
+        assertThat(router.findTopology()).extracting(Topology::getEpoch).isEqualTo(1L);
+        router.findTopology().getCluster().members().stream()
+                .map(Member::address)
+                .filter(address -> !address.equals(SEED))
+                .forEach(router::onDisconnected);
+
+        runPolls(10);
+
+        assertThat(router.findTopology()).extracting(Topology::getEpoch).isEqualTo(2L);
+    }
+
+    private void runPolls(int pollCount) {
+        for (int index = 0; index < pollCount; index++) {
             router.pollTopology(RouterFixture.TIMEOUT_NANOS);
             scheduler.advanceMillis(5000);
         }
-
-        assertThat(router.findTopology()).extracting(Topology::getEpoch).isEqualTo(2L);
     }
 
     private void answerRequest(String address, String nodeId, long callId, Request request) {
