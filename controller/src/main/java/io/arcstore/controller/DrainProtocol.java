@@ -36,6 +36,11 @@ final class DrainProtocol {
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long FOLD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A change of an arc's leader shows as a backlog until the followers have answered, so one poll does not refuse a resume. */
+    private static final int MAX_RESUME_POLLS = 3;
+
+    private static final long RESUME_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     /** Further callers get the current progress at once. */
     private static final int MAX_WAITERS = 64;
 
@@ -63,6 +68,10 @@ final class DrainProtocol {
     }
 
     void resume(long requestEpoch, Consumer<Response> responder) {
+        resume(requestEpoch, MAX_RESUME_POLLS, responder);
+    }
+
+    private void resume(long requestEpoch, int remainingPollCount, Consumer<Response> responder) {
         Topology checked = host.getTopology();
         if (!checked.getCluster().isDraining()) {
             commitResume(checked, requestEpoch, responder);
@@ -74,14 +83,19 @@ final class DrainProtocol {
         }
         if (writer.isLeading() && !reports.findUnfoldedFences().isEmpty()) {
             // The epochs that fold these fences would invalidate the check.
-            host.getScheduler().schedule(FOLD_POLL_NANOS, () -> resume(requestEpoch, responder));
+            host.getScheduler().schedule(FOLD_POLL_NANOS, () -> resume(requestEpoch, remainingPollCount, responder));
             return;
         }
-        statusRelay.pollMembers(checked, checked.getEpoch(), statuses -> findBlockers(checked, statuses), blockers -> {
-            if (blockers.isEmpty()) {
+        statusRelay.pollMembers(checked, checked.getEpoch(), statuses -> checkResume(checked, statuses), check -> {
+            if (check.blockers().isEmpty()) {
                 commitResume(checked, requestEpoch, responder);
+            } else if (check.isEveryMemberCurrent() && remainingPollCount > 1) {
+                host.getScheduler()
+                        .schedule(
+                                RESUME_POLL_INTERVAL_NANOS,
+                                () -> resume(requestEpoch, remainingPollCount - 1, responder));
             } else {
-                responder.accept(new ControllerResponse.ResumeRefused(blockers));
+                responder.accept(new ControllerResponse.ResumeRefused(check.blockers()));
             }
         });
     }
@@ -150,14 +164,18 @@ final class DrainProtocol {
         return isBehind;
     }
 
-    private List<Blocker> findBlockers(Topology topology, Collection<Response.NodeStatus> statuses) {
+    private ResumeCheck checkResume(Topology topology, Collection<Response.NodeStatus> statuses) {
         Backlog backlog = Backlog.compute(topology, statuses);
         List<Blocker> blockers = new ArrayList<>(ResumeBlockers.findNodeBlockers(topology, statuses, backlog));
         if (blockers.isEmpty() && backlog.isRebalancing()) {
             blockers.add(new Blocker(
                     host.getNodeId(), "migration backlog: the controller is still planning a change of the members"));
         }
-        return blockers;
+        long currentCount = statuses.stream()
+                .filter(status -> status.epoch() == topology.getEpoch())
+                .count();
+        return new ResumeCheck(
+                blockers, currentCount == topology.getCluster().members().size());
     }
 
     private static Response createDrainReport(Topology topology, long epoch, Collection<Response.NodeStatus> statuses) {
@@ -256,6 +274,8 @@ final class DrainProtocol {
                 fencedArcCount,
                 pendingArcIds);
     }
+
+    private record ResumeCheck(List<Blocker> blockers, boolean isEveryMemberCurrent) {}
 
     private record Waiter(long deadlineNanos, Consumer<Response> responder) {}
 }

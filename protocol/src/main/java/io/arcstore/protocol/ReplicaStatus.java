@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param isBlockedByLogLoss whether the arc has no leader because a majority of its owners has lost log entries
  * @param isBlockedByOldCopies whether the arc has no leader because each owner has an old copy of its disk, or an empty one
  * @param isCatchingUp whether the replica still has to receive a snapshot or committed entries, or cannot know yet
- * @param laggingFollowerIds on a leader, the followers to which it has yet to send a backlog
+ * @param laggingFollowerIds on a leader, the followers to which it has yet to send a backlog, or whose progress it does not know
  */
 public record ReplicaStatus(
         Arc arc,
@@ -45,7 +45,7 @@ public record ReplicaStatus(
         @OptionalField(17) boolean isBlockedByOldCopies,
         @OptionalField(41) boolean isCatchingUp,
         @OptionalField(42) List<String> laggingFollowerIds) {
-    /** Returns by arc id the nodes whose replica is behind, according to itself or to a leader. */
+    /** Returns by arc id the nodes whose replica is behind, according to itself or to a leader, or has no leader to tell it. */
     static Map<Long, Set<String>> findLaggingNodeIds(Collection<Response.NodeStatus> statuses) {
         Map<Long, Set<String>> nodeIdsByArcId = new HashMap<>();
         for (Response.NodeStatus status : statuses) {
@@ -53,7 +53,7 @@ public record ReplicaStatus(
                 Set<String> nodeIds =
                         nodeIdsByArcId.computeIfAbsent(replica.arc().id(), arcId -> new HashSet<>());
                 nodeIds.addAll(replica.laggingFollowerIds());
-                if (replica.isCatchingUp()) {
+                if (replica.isCatchingUp() || replica.leader() == null) {
                     nodeIds.add(status.nodeId());
                 }
             }

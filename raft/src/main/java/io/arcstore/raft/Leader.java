@@ -134,8 +134,11 @@ final class Leader {
 
     void onPeerChanged(String nodeId, boolean hasRestarted) {
         Progress progress = followers.get(nodeId);
-        if (progress != null && hasRestarted) {
-            progress.onRestart();
+        if (progress != null) {
+            progress.onReachabilityChange();
+            if (hasRestarted) {
+                progress.onRestart();
+            }
         }
         contactFollower(nodeId);
     }

@@ -34,6 +34,9 @@ final class Progress {
     /** The last index sent, or while probing the index that is probed. */
     private long sentIndex;
 
+    /** The node counts as lagging until it acknowledges this index. It may have missed the entries before a change of its link. */
+    private long requiredMatchIndex;
+
     private boolean isPaced;
 
     /** While paced, how many bytes at the end of the log may stay unsent. */
@@ -51,6 +54,7 @@ final class Progress {
         this.log = replica.log;
         // The last entry is usually the first of this term, which the node cannot have yet.
         this.sentIndex = Math.max(log.getBaseIndex(), log.getLastIndex() - 1);
+        this.requiredMatchIndex = sentIndex;
         this.nextAnnouncementNanos = replica.host.getNanos();
     }
 
@@ -79,6 +83,10 @@ final class Progress {
 
     boolean hasApplyBacklog() {
         return hasApplyBacklog;
+    }
+
+    void onReachabilityChange() {
+        requiredMatchIndex = Math.max(requiredMatchIndex, log.getCommitIndex());
     }
 
     void onRestart() {
@@ -115,9 +123,11 @@ final class Progress {
         return !isProbing && !isPaced && countMissedBytes() <= MAX_UNPACED_BYTES;
     }
 
-    /** Returns whether the node needs a snapshot or a backlog. The probe of a new leader does not count. */
+    /** Returns whether the node needs a snapshot or a backlog, or has not proven otherwise. Appends in flight on an unbroken link do not count. */
     boolean isLagging() {
-        return sentIndex < log.getBaseIndex() || countMissedBytes() > MAX_UNPACED_BYTES;
+        return sentIndex < log.getBaseIndex()
+                || countMissedBytes() > MAX_UNPACED_BYTES
+                || matchIndex < (replica.isReachable(nodeId) ? requiredMatchIndex : log.getCommitIndex());
     }
 
     /** Pacing starts over when the node can take entries again, because the log has grown meanwhile. */

@@ -13,10 +13,12 @@ import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** n3 restarts after it has missed writes. */
+/** n3 has missed writes. */
 class LaggingReplicaTest extends Scenario {
     private static final int MISSED_COUNT = 3;
 
@@ -32,9 +34,7 @@ class LaggingReplicaTest extends Scenario {
     @EnumSource
     void replicaThatIsCatchingUpBlocksAResumeAndTheStopOfAnotherOwner(Missing missing) {
         cluster.getNode("n3").kill();
-        for (int id = 0; id < MISSED_COUNT; id++) {
-            client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue();
-        }
+        putMissedDocuments();
         if (missing == Missing.SNAPSHOT) {
             exceedRetainedLog();
         } else if (missing == Missing.REPLICA) {
@@ -61,6 +61,61 @@ class LaggingReplicaTest extends Scenario {
         hold.release();
         operator.awaitResume();
         cluster.waitUntil("n2 can be stopped", () -> canStopNode("n2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownerThatIsCutOffFromItsLeaderBlocksAResume(boolean isLeaderRestarted) {
+        partitionHosts(List.of("n3"), List.of("n1", "n2"));
+        putMissedDocuments();
+        operator.awaitDrain(OWNERS);
+        if (isLeaderRestarted) {
+            restartNodes(List.of("n1"));
+        }
+        cluster.runFor(5 * SECOND);
+
+        requireResumeRefusalUntilHealed();
+    }
+
+    @Test
+    void ownerThatHasNotAnsweredANewLeaderBlocksAResume() {
+        holdMessagesTo("n3", RaftMessage.Append.class);
+        putMissedDocuments();
+        operator.awaitDrain(OWNERS);
+        restartNodes(List.of("n1"));
+        cluster.runFor(5 * SECOND);
+
+        requireResumeRefusalUntilHealed();
+    }
+
+    /** n3 answers the status query before it reads the appends that the leader sent until the link failed. */
+    @Test
+    void reconnectedOwnerBlocksAResumeUntilItAcknowledgesItsEntries() {
+        holdMessagesTo("n3", RaftMessage.Append.class);
+        putMissedDocuments();
+        operator.awaitDrain(OWNERS);
+        Runnable reconnect = cluster.isolateNodes("n3");
+        cluster.runFor(5 * SECOND);
+        reconnect.run();
+        cluster.runFor(3 * SECOND);
+
+        requireResumeRefusalUntilHealed();
+    }
+
+    private void putMissedDocuments() {
+        for (int id = 0; id < MISSED_COUNT; id++) {
+            client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue();
+        }
+    }
+
+    private void requireResumeRefusalUntilHealed() {
+        assertThat(Backlog.compute(cluster.getTopology(), fetchStatuses()).getRecords("n3"))
+                .isGreaterThanOrEqualTo(MISSED_COUNT);
+        assertThat(operator.requestResume().awaitValue()).isInstanceOf(ControllerResponse.ResumeRefused.class);
+        assertThat(canStopNode("n2")).isFalse();
+
+        healCluster();
+        operator.awaitResume();
     }
 
     private boolean canStopNode(String nodeId) {
