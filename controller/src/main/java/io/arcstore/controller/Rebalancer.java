@@ -1,11 +1,16 @@
 package io.arcstore.controller;
 
 import io.arcstore.model.ClusterState;
+import io.arcstore.model.Member;
+import io.arcstore.model.Topology;
 import io.arcstore.model.planner.HashRanges;
 import io.arcstore.model.planner.Plan;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +43,9 @@ final class Rebalancer {
 
     /** Only a preference, which a failover may lose: without it the emptiest nodes receive the replicas. */
     private final List<ControllerRequest.ReplaceNode> replacements = new ArrayList<>();
+
+    /** The members that have owned no arc at some time since the rebalancing began, or since the last failover. */
+    private final Set<String> joiningNodeIds = new HashSet<>();
 
     private @Nullable PlannedPlacementOperations operations;
     private PlanTask.@Nullable Result lastResult;
@@ -97,6 +105,7 @@ final class Rebalancer {
         long nowNanos = getNanos();
         Plan plan = result.plan();
         ClusterState cluster = result.topology().getCluster();
+        updateJoiningNodes(result.topology());
         if (plan.moves().isEmpty()) {
             lastBalancedNanos = nowNanos;
         }
@@ -112,11 +121,29 @@ final class Rebalancer {
             operations = plan.isEmpty() ? null : new PlannedPlacementOperations(result.topology(), plan, reports);
         }
         // A member that has never reported may still be starting, and its share is then still to be moved.
+        // So is the share of a joining member that the plan avoided.
         if (plan.moves().isEmpty()
                 && plan.splits().isEmpty()
                 && !result.hasPendingOperations()
+                && Collections.disjoint(joiningNodeIds, result.input().avoidedNodeIds())
                 && reports.isEveryMemberKnown(MemberCleanup.MOVE_TARGET_TIMEOUT_NANOS)) {
             completedClusterEpoch = cluster.updatedEpoch();
+        }
+    }
+
+    private void updateJoiningNodes(Topology topology) {
+        if (!topology.getCluster().isRebalancing()) {
+            joiningNodeIds.clear();
+            return;
+        }
+        Set<String> ownerIds = new HashSet<>();
+        topology.getPlacements().forEach(row -> ownerIds.addAll(row.arc().owners()));
+        for (Member member : topology.getCluster().members()) {
+            if (member.isLeaving()) {
+                joiningNodeIds.remove(member.id());
+            } else if (!ownerIds.contains(member.id())) {
+                joiningNodeIds.add(member.id());
+            }
         }
     }
 

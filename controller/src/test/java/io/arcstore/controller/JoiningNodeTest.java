@@ -1,0 +1,58 @@
+package io.arcstore.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.arcstore.protocol.ControllerRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When a growth counts as complete while a member is down. */
+class JoiningNodeTest {
+    private final FakeCluster cluster = new FakeCluster(6, 1);
+
+    @Test
+    void growthDuringADrainWaitsForAJoiningNodeThatIsDown() {
+        cluster.call(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), List.of("n1")));
+        cluster.isMigrationSuspended = true;
+        cluster.addNode("n7");
+        cluster.runForSeconds(10);
+        cluster.downNodes.add("n7");
+        cluster.runForSeconds(20);
+        cluster.isMigrationSuspended = false;
+        cluster.runForSeconds(40);
+
+        assertThat(cluster.getBacklogRecords()).isPositive();
+
+        cluster.downNodes.clear();
+        cluster.runUntilBacklogIsZero();
+
+        assertThat(cluster.getStoredBytes("n7")).isCloseTo(6 * 60 * FakeCluster.ARC_BYTES / 7, withinPercentage(5));
+    }
+
+    @Test
+    void removalOfAJoiningNodeThatIsDownEndsTheGrowth() {
+        cluster.downNodes.add("n7");
+        cluster.addNode("n7");
+        cluster.runForSeconds(40);
+
+        assertThat(cluster.getBacklogRecords()).isPositive();
+
+        cluster.changeMembers(new ControllerRequest.RemoveNodes(List.of("n7")));
+        cluster.runUntilBacklogIsZero();
+
+        assertThat(cluster.getTopology().findMember("n7")).isNull();
+    }
+
+    @Test
+    void growthCompletesWhileAnOlderMemberIsDown() {
+        cluster.downNodes.add("n3");
+        cluster.runForSeconds(20);
+
+        cluster.addNode("n7");
+        cluster.runUntilBacklogIsZero();
+
+        assertThat(cluster.getStoredBytes("n7")).isPositive();
+        assertThat(cluster.getStoredBytes("n3")).isPositive();
+    }
+}
