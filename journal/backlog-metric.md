@@ -8,4 +8,7 @@
 The sum was then 44,713 against 44,198. Asking the peers at each scrape would match node by node, but make the metrics depend on the nodes whose failure they should show.
 The alert now follows the sum, and fires when that does not decrease: writes to a blocked arc change it too.
 
-**Tests.** `StatusTest.metricsAddUpToTheBacklogOfAMoveThatCopiesNothing` and `metricsShowARemovalThatCannotProceed`.
+Another tester found the metric at 1% of `status` during a rebuild on an empty disk: the leader counted only for nodes that were not owners yet.
+It now reports the reachable followers that need a snapshot, in one more optional field of the status, and counts the arc for each. A follower that only replays the log still counts as 1 per arc.
+
+**Tests.** `StatusTest.metricsAddUpToTheBacklogOfAMoveThatCopiesNothing`, `metricsAddUpToTheBacklogOfARebuildOnAnEmptyDisk` and `metricsShowARemovalThatCannotProceed`.

@@ -113,6 +113,7 @@ public final class StatusReporter {
                 replica.isBlockedByLogLoss(),
                 replica.isBlockedByOldCopies(),
                 replica.isCatchingUp(),
-                replica.laggingFollowerIds());
+                replica.laggingFollowerIds(),
+                replica.snapshotReceiverIds());
     }
 }

@@ -70,6 +70,7 @@ final class FakeArc {
                 false,
                 false,
                 false,
+                List.of(),
                 List.of());
     }
 

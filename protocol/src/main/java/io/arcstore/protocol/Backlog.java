@@ -69,8 +69,8 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
     }
 
     /**
-     * Returns the part of the backlog that one node can report alone, so that the parts add up to about the total. The leader of a
-     * moving arc counts its documents, because a receiver cannot know them. Any backlog that the topology shows counts as at least 1.
+     * Returns the part of the backlog that one node can report alone, so that the parts add up to about the total. The leader of an
+     * arc counts its documents for each move or snapshot, because a receiver cannot know them. Any backlog that the topology shows counts as at least 1.
      */
     public static long computeNodeShare(Topology topology, Response.NodeStatus status) {
         Backlog known = compute(topology, List.of(status));
@@ -80,7 +80,8 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
             if (placement != null && status.nodeId().equals(replica.leader())) {
                 records += replica.usage().documentCount()
                         * placement.getTargetOwners().stream()
-                                .filter(target -> !replica.arc().owners().contains(target))
+                                .filter(target -> !replica.arc().owners().contains(target)
+                                        || replica.snapshotReceiverIds().contains(target))
                                 .count();
             }
         }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param isBlockedByOldCopies whether the arc has no leader because each owner has an old copy of its disk, or an empty one
  * @param isCatchingUp whether the replica still has to receive a snapshot or committed entries, or cannot know yet
  * @param laggingFollowerIds on a leader, the followers to which it has yet to send a backlog, or whose progress it does not know
+ * @param snapshotReceiverIds on a leader, the reachable followers that need a snapshot
  */
 public record ReplicaStatus(
         Arc arc,
@@ -44,7 +45,8 @@ public record ReplicaStatus(
         @OptionalField(13) boolean isBlockedByLogLoss,
         @OptionalField(17) boolean isBlockedByOldCopies,
         @OptionalField(41) boolean isCatchingUp,
-        @OptionalField(42) List<String> laggingFollowerIds) {
+        @OptionalField(42) List<String> laggingFollowerIds,
+        @OptionalField(43) List<String> snapshotReceiverIds) {
     /** Returns by arc id the nodes whose replica is behind, according to itself or to a leader, or has no leader to tell it. */
     static Map<Long, Set<String>> findLaggingNodeIds(Collection<Response.NodeStatus> statuses) {
         Map<Long, Set<String>> nodeIdsByArcId = new HashMap<>();

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: replication and the commit index. It exists only while the replica leads. */
@@ -87,8 +88,16 @@ final class Leader {
     }
 
     List<String> getLaggingFollowerIds() {
+        return findFollowerIds(Progress::isLagging);
+    }
+
+    List<String> getSnapshotReceiverIds() {
+        return findFollowerIds(Progress::isAwaitingSnapshot);
+    }
+
+    private List<String> findFollowerIds(Predicate<Progress> filter) {
         return followers.entrySet().stream()
-                .filter(entry -> entry.getValue().isLagging())
+                .filter(entry -> filter.test(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

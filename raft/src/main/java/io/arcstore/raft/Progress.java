@@ -37,6 +37,7 @@ final class Progress {
     /** The node counts as lagging until it acknowledges this index. It may have missed the entries before a change of its link. */
     private long requiredMatchIndex;
 
+    private boolean needsSnapshot;
     private boolean isPaced;
 
     /** While paced, how many bytes at the end of the log may stay unsent. */
@@ -95,6 +96,7 @@ final class Progress {
 
     void onAccepted(AppendAccepted accepted) {
         changeInstanceIfNew(accepted.incarnationId());
+        needsSnapshot = false;
         hasApplyBacklog = accepted.hasApplyBacklog();
         acknowledgedCommitIndex = Math.max(acknowledgedCommitIndex, accepted.commitIndex());
         if (isProbing || accepted.matchIndex() > matchIndex) {
@@ -112,7 +114,8 @@ final class Progress {
             isProbing = true;
             sentIndex = Math.min(Math.max(rejected.hintIndex(), log.getBaseIndex()), log.getLastIndex());
             // If the same index would be probed again, the node needs a snapshot, and only the retry timer probes it.
-            if (sentIndex != rejected.previousIndex()) {
+            needsSnapshot = sentIndex == rejected.previousIndex();
+            if (!needsSnapshot) {
                 sendEmptyAppend(retainIndex);
             }
         }
@@ -128,6 +131,10 @@ final class Progress {
         return sentIndex < log.getBaseIndex()
                 || countMissedBytes() > MAX_UNPACED_BYTES
                 || matchIndex < (replica.isReachable(nodeId) ? requiredMatchIndex : log.getCommitIndex());
+    }
+
+    boolean isAwaitingSnapshot() {
+        return needsSnapshot && replica.isReachable(nodeId);
     }
 
     /** Pacing starts over when the node can take entries again, because the log has grown meanwhile. */

@@ -104,6 +104,11 @@ public final class RaftNode {
         return leader == null ? List.of() : leader.getLaggingFollowerIds();
     }
 
+    /** On a leader, returns the reachable followers that need a snapshot. Otherwise it is empty. */
+    public List<String> getSnapshotReceiverIds() {
+        return leader == null ? List.of() : leader.getSnapshotReceiverIds();
+    }
+
     /** On a leader, returns the nodes that it replicates to. Otherwise it is empty. */
     public Collection<String> getFollowerIds() {
         return leader == null ? List.of() : leader.getFollowerIds();

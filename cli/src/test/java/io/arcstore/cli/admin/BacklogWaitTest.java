@@ -72,6 +72,7 @@ class BacklogWaitTest {
                 false,
                 false,
                 false,
+                List.of(),
                 List.of());
         DiskSpace space = new DiskSpace(100 - usedBytes, 100, false, false, false);
         Response.NodeStatus node =

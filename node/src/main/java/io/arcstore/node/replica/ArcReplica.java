@@ -267,7 +267,8 @@ public final class ArcReplica {
                 raft.isBlockedByLogLoss(),
                 raft.isBlockedByOldCopies(),
                 machine == null || installingArc != null || machine.getDamage().isRebuilding() || raft.isCatchingUp(),
-                raft.getLaggingFollowerIds());
+                raft.getLaggingFollowerIds(),
+                raft.getSnapshotReceiverIds());
     }
 
     public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, int maxBytes, @Nullable Position after) {

@@ -165,6 +165,7 @@ final class SyntheticCluster implements InvocationHandler {
                 false,
                 false,
                 false,
+                List.of(),
                 List.of());
     }
 

@@ -12,6 +12,7 @@ import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.server.gateway.json.StatusSummary;
+import io.arcstore.verification.simulation.environment.DiskImage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,26 @@ class StatusTest extends Scenario {
         assertThat(fetchClusterStatus().getBacklogRecords()).isEqualTo(50);
         assertThat(sumBacklogMetrics())
                 .isBetween(50L, 50L + cluster.getNodeIds().size());
+    }
+
+    @Test
+    void metricsAddUpToTheBacklogOfARebuildOnAnEmptyDisk() {
+        for (int id = 0; id < 50; id++) {
+            client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue();
+        }
+        holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
+
+        restartNodes(List.of("n3"), () -> cluster.getNode("n3").restoreDisk(DiskImage.EMPTY));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(fetchClusterStatus().getBacklogRecords()).isEqualTo(50);
+        assertThat(sumBacklogMetrics())
+                .isBetween(50L, 50L + cluster.getNodeIds().size());
+
+        cluster.getNode("n3").kill();
+        cluster.runFor(3 * SECOND);
+
+        assertThat(sumBacklogMetrics()).isZero();
     }
 
     @Test
