@@ -11,4 +11,4 @@ Waiting for every unreachable member was rejected: no change of the members woul
 
 **Open.** The set is not in the topology. A new leader of the controller takes a joining node that already owns an arc for an older member, and ends the rebalancing if that node is down. The node gets the rest of its share once it is back and no drain is in force.
 
-**Tests.** `JoiningNodeTest`; the open case is an expected failure.
+**Tests.** `JoiningNodeTest`; the open case is an expected failure. `MembershipTest.movesToANodeThatDiesAreSuperseded` had waited for a backlog of zero beside the empty node; it now waits for the end of the moves.

@@ -3,6 +3,7 @@ package io.arcstore.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,29 @@ class JoiningNodeTest {
         cluster.runUntilBacklogIsZero();
 
         assertThat(cluster.getTopology().findMember("n7")).isNull();
+    }
+
+    @Test
+    @ExpectedFailure("backlog after the failover")
+    void growthWaitsAcrossAFailoverForAJoiningNodeThatOwnsOneArc() {
+        cluster.arcs.values().forEach(arc -> arc.isStalled = true);
+        cluster.addNode("n7");
+        cluster.runForSeconds(10);
+        long movingArcId = cluster.getTopology().getPlacements().stream()
+                .filter(row -> row.getTargetOwners().contains("n7"))
+                .mapToLong(row -> row.arc().id())
+                .max()
+                .orElseThrow();
+        cluster.arcs.get(movingArcId).isStalled = false;
+        cluster.runUntil(() ->
+                cluster.getTopology().getPlacement(movingArcId).arc().owners().contains("n7"));
+        cluster.downNodes.add("n7");
+        cluster.failOver();
+        cluster.runForSeconds(30);
+        cluster.arcs.values().forEach(arc -> arc.isStalled = false);
+        cluster.runForSeconds(60);
+
+        assertThat(cluster.getBacklogRecords()).as("backlog after the failover").isPositive();
     }
 
     @Test

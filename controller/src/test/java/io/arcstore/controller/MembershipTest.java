@@ -104,8 +104,9 @@ class MembershipTest {
         cluster.downNodes.add("n7");
         cluster.isMigrationSuspended = false;
 
-        cluster.runUntilBacklogIsZero();
+        cluster.runUntil(() -> cluster.getTopology().getPlacements().stream().noneMatch(Placement::isChanging));
 
+        assertThat(cluster.getBacklogRecords()).isOne();
         assertThat(cluster.getStoredBytes("n7")).isZero();
         cluster.downNodes.clear();
         cluster.runUntil(() -> cluster.getStoredBytes("n7") > 0);
