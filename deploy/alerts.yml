@@ -55,11 +55,15 @@ groups:
         annotations:
           summary: "The arcs of {{ $labels.instance }} refuse writes that add data. Delete data, or add nodes or disk space."
       - alert: ArcstoreMigrationStalled
-        expr: sum by (job) (arcstore_backlog_records) > 0 and resets(sum by (job) (arcstore_backlog_records)[30m:1m]) == 0
+        # Deletes of clients lower the backlog too, so a decrease alone does not show progress.
+        expr: >-
+          sum by (job) (arcstore_backlog_records) > 0 and (
+            resets(sum by (job) (arcstore_backlog_records)[30m:1m]) == 0
+            or sum by (job) (increase(arcstore_migrated_bytes_in_total[30m])) == 0)
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "The migration backlog of {{ $labels.job }} does not decrease. Look for unreachable nodes and full disks in 'arcstore status'."
+          summary: "The migration backlog of {{ $labels.job }} makes no progress. Look for unreachable nodes and full disks in 'arcstore status'."
       - alert: ArcstoreNodeOnOldEpoch
         expr: arcstore_epoch < scalar(max(arcstore_epoch offset 2m))
         for: 2m
