@@ -11,4 +11,6 @@ A replica without a live leader is lagging too. A node that does not answer stil
 **Cost.** A change of a leader shows as a backlog for a round trip, which is why [the earlier fix](backlog-of-returning-replica.md) avoided this rule. While all members answer on the current epoch, `resume` therefore polls up to three times,
 and its refusal takes 400 ms longer. `cluster wait` does not succeed while an answering owner has no leader. Appends in flight on an unbroken link still do not count, because every busy cluster has some.
 
+A full node that is behind blocks `resume` while the drain refuses the deletes that would make room. The refusal now names the full disk and the ways out (`ResumeBlockersTest`).
+
 **Tests.** `LaggingReplicaTest`: a cut link with and without a restart of the leader, an unanswered probe, and a reconnected owner.

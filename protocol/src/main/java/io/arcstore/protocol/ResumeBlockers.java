@@ -29,6 +29,12 @@ public final class ResumeBlockers {
             }
             if (backlog.getRecords(member.id()) > 0) {
                 reasons.add("migration backlog of " + backlog.getRecords(member.id()) + " records");
+                if (status != null
+                        && status.diskSpace() != null
+                        && status.diskSpace().isFull()) {
+                    reasons.add(
+                            "its disk is full: enlarge it, or run 'arcstore node replace' or 'arcstore node remove'");
+                }
             }
             if (!reasons.isEmpty()) {
                 blockers.add(new Blocker(member.id(), String.join(", and ", reasons)));
