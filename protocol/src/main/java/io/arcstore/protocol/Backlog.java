@@ -5,6 +5,7 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,8 +25,12 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
     public static Backlog compute(Topology topology, Collection<Response.NodeStatus> statuses) {
         Map<Long, Map<String, Long>> documentCounts = new HashMap<>();
         Map<String, Long> records = new TreeMap<>();
+        Set<Long> ledArcIds = new HashSet<>();
         for (Response.NodeStatus status : statuses) {
             for (ReplicaStatus replica : status.replicas()) {
+                if (status.nodeId().equals(replica.leader())) {
+                    ledArcIds.add(replica.arc().id());
+                }
                 long documentCount = replica.usage().documentCount();
                 documentCounts
                         .computeIfAbsent(replica.arc().id(), arcId -> new TreeMap<>())
@@ -45,8 +50,12 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
             if (placement.isChanging()) {
                 addOperation(placement, counts, records);
             }
+            // Only a leader knows the progress of the owners. One that did not answer may be that leader.
+            boolean isLeaderless = !ledArcIds.contains(placement.arc().id())
+                    && answeringNodeIds.containsAll(placement.arc().owners());
             for (String owner : placement.arc().owners()) {
-                boolean isBehind = !counts.containsKey(owner)
+                boolean isBehind = isLeaderless
+                        || !counts.containsKey(owner)
                         || laggingNodeIds
                                 .getOrDefault(placement.arc().id(), Set.of())
                                 .contains(owner);

@@ -47,7 +47,7 @@ public record ReplicaStatus(
         @OptionalField(41) boolean isCatchingUp,
         @OptionalField(42) List<String> laggingFollowerIds,
         @OptionalField(43) List<String> snapshotReceiverIds) {
-    /** Returns by arc id the nodes whose replica is behind, according to itself or to a leader, or has no leader to tell it. */
+    /** Returns by arc id the nodes whose replica is behind, according to itself or to a leader. */
     static Map<Long, Set<String>> findLaggingNodeIds(Collection<Response.NodeStatus> statuses) {
         Map<Long, Set<String>> nodeIdsByArcId = new HashMap<>();
         for (Response.NodeStatus status : statuses) {
@@ -55,7 +55,7 @@ public record ReplicaStatus(
                 Set<String> nodeIds =
                         nodeIdsByArcId.computeIfAbsent(replica.arc().id(), arcId -> new HashSet<>());
                 nodeIds.addAll(replica.laggingFollowerIds());
-                if (replica.isCatchingUp() || replica.leader() == null) {
+                if (replica.isCatchingUp()) {
                     nodeIds.add(status.nodeId());
                 }
             }

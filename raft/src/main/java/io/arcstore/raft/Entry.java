@@ -13,7 +13,7 @@ public record Entry(
     public static final long ALL_KEYS = 0;
     static final byte[] NO_COMMAND = {};
 
-    private static final int OVERHEAD_BYTES = 64;
+    static final int OVERHEAD_BYTES = 64;
 
     /** Returns whether the entry can affect a read of {@code readKey}. */
     public boolean affects(long readKey) {

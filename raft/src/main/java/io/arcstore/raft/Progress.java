@@ -130,7 +130,14 @@ final class Progress {
     boolean isLagging() {
         return sentIndex < log.getBaseIndex()
                 || countMissedBytes() > MAX_UNPACED_BYTES
-                || matchIndex < (replica.isReachable(nodeId) ? requiredMatchIndex : log.getCommitIndex());
+                || mayLackCommands(replica.isReachable(nodeId) ? requiredMatchIndex : log.getCommitIndex());
+    }
+
+    /** Returns whether an unacknowledged entry up to {@code index} may have a command. Other entries change no record. */
+    private boolean mayLackCommands(long index) {
+        return matchIndex < index
+                && (matchIndex < log.getBaseIndex()
+                        || log.getByteCount(matchIndex, index) > (index - matchIndex) * Entry.OVERHEAD_BYTES);
     }
 
     boolean isAwaitingSnapshot() {

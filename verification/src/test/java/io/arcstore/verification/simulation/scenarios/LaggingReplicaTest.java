@@ -102,6 +102,17 @@ class LaggingReplicaTest extends Scenario {
         requireResumeRefusalUntilHealed();
     }
 
+    @Test
+    void ownerOfAnArcWithoutALeaderBlocksAResume() {
+        partitionHosts(List.of("n3"), List.of("n1", "n2"));
+        putMissedDocuments();
+        operator.awaitDrain(OWNERS);
+        partitionHosts(List.of("n1"), List.of("n2"));
+        cluster.runFor(5 * SECOND);
+
+        requireResumeRefusalUntilHealed();
+    }
+
     private void putMissedDocuments() {
         for (int id = 0; id < MISSED_COUNT; id++) {
             client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue();
