@@ -37,6 +37,9 @@ final class Progress {
     /** The node counts as lagging until it acknowledges this index. It may have missed the entries before a change of its link. */
     private long requiredMatchIndex;
 
+    /** The index that all followers had acknowledged to the previous leader, until this node rejects an append. */
+    private long inheritedMatchIndex;
+
     private boolean needsSnapshot;
     private boolean isPaced;
 
@@ -56,6 +59,7 @@ final class Progress {
         // The last entry is usually the first of this term, which the node cannot have yet.
         this.sentIndex = Math.max(log.getBaseIndex(), log.getLastIndex() - 1);
         this.requiredMatchIndex = sentIndex;
+        this.inheritedMatchIndex = replica.follower.getRetainIndex();
         this.nextAnnouncementNanos = replica.host.getNanos();
     }
 
@@ -111,6 +115,7 @@ final class Progress {
         changeInstanceIfNew(rejected.incarnationId());
         boolean isStale = isProbing ? rejected.previousIndex() != sentIndex : rejected.previousIndex() < matchIndex;
         if (!isStale) {
+            inheritedMatchIndex = 0;
             isProbing = true;
             sentIndex = Math.min(Math.max(rejected.hintIndex(), log.getBaseIndex()), log.getLastIndex());
             // If the same index would be probed again, the node needs a snapshot, and only the retry timer probes it.
@@ -135,9 +140,10 @@ final class Progress {
 
     /** Returns whether an unacknowledged entry up to {@code index} may have a command. Other entries change no record. */
     private boolean mayLackCommands(long index) {
-        return matchIndex < index
-                && (matchIndex < log.getBaseIndex()
-                        || log.getByteCount(matchIndex, index) > (index - matchIndex) * Entry.OVERHEAD_BYTES);
+        long heldIndex = Math.max(matchIndex, inheritedMatchIndex);
+        return heldIndex < index
+                && (heldIndex < log.getBaseIndex()
+                        || log.getByteCount(heldIndex, index) > (index - heldIndex) * Entry.OVERHEAD_BYTES);
     }
 
     boolean isAwaitingSnapshot() {

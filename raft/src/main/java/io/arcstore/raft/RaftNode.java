@@ -28,7 +28,7 @@ public final class RaftNode {
     final LeaderCheck leaderCheck;
 
     private final Election election;
-    private final Follower follower;
+    final Follower follower;
     private @Nullable Leader leader;
     private @Nullable String leaderId;
     private long term;
