@@ -241,12 +241,10 @@ final class Election {
         boolean hasLostNodes = !host.getLostNodes().isEmpty();
         Outcome outcome = counted.voteTracker.getOutcome(membership, getRequiredNodes(), host.getLostNodes());
         if (outcome == Outcome.INSUFFICIENT) {
+            reportLostMove(counted.voteTracker, membership);
             return;
         }
-        isBlockedByLogLoss = outcome == Outcome.ALL_NODES && needsAcceptedLoss(counted.voteTracker, membership);
-        isBlockedByOldCopies = outcome == Outcome.ALL_NODES
-                && counted.voteTracker.hasOnlyOldCopies(membership)
-                && !host.isRollbackAccepted();
+        updateBlockedFlags(counted.voteTracker, membership, outcome);
         if (isBlockedByLogLoss || isBlockedByOldCopies) {
             return;
         }
@@ -283,6 +281,25 @@ final class Election {
         }
     }
 
+    private void updateBlockedFlags(VoteTracker votes, Membership electorate, Outcome outcome) {
+        isBlockedByLogLoss = outcome == Outcome.ALL_NODES && needsAcceptedLoss(votes, electorate);
+        isBlockedByOldCopies =
+                outcome == Outcome.ALL_NODES && votes.hasOnlyOldCopies(electorate) && !host.isRollbackAccepted();
+    }
+
+    /**
+     * If every current owner votes for a log that lacks a completed move, only an override ends the wait for the former owners in
+     * {@code electorate}. This sets the flags that request the override, and elects no leader.
+     */
+    private void reportLostMove(VoteTracker votes, Membership electorate) {
+        Membership current = findCurrentMembership();
+        if (current != null
+                && !current.equals(electorate)
+                && votes.getOutcome(current, getRequiredNodes(current), host.getLostNodes()) == Outcome.ALL_NODES) {
+            updateBlockedFlags(votes, current, Outcome.ALL_NODES);
+        }
+    }
+
     private boolean needsAcceptedLoss(VoteTracker votes, Membership electorate) {
         return (votes.mayHaveLostCommit(electorate) && (!host.isLogLossAccepted() || votes.isLossRefused()))
                 || (!host.canRecoverLostCommits() && !votes.coversEveryCommit(electorate));
@@ -301,8 +318,13 @@ final class Election {
      * an operator's override, the current owners replace them. They have no incarnation ids, so all of them must vote.
      */
     private @Nullable Membership findElectorate() {
+        return host.isRollbackAccepted() ? findCurrentMembership() : replica.log.getMembership();
+    }
+
+    /** Returns the owners in the topology if the log lacks a completed move, and otherwise the membership of the log. */
+    private @Nullable Membership findCurrentMembership() {
         Membership logged = replica.log.getMembership();
-        Membership placed = host.isRollbackAccepted() ? host.findPlacedMembership() : null;
+        Membership placed = host.findPlacedMembership();
         if (logged == null || placed == null || placed.epoch() < logged.epoch()) {
             return logged;
         }
@@ -312,7 +334,10 @@ final class Election {
     }
 
     private List<String> getRequiredNodes() {
-        Membership membership = findElectorate();
+        return getRequiredNodes(findElectorate());
+    }
+
+    private List<String> getRequiredNodes(@Nullable Membership membership) {
         List<String> memberIds = membership == null ? List.of() : membership.getNodeIds();
         return Stream.concat(memberIds.stream(), host.getInvolvedNodes().stream())
                 .distinct()
