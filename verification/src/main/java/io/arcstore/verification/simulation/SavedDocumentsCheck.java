@@ -2,6 +2,7 @@ package io.arcstore.verification.simulation;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
+import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.node.replica.ArcReplica;
@@ -19,13 +20,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Checks that a salvage empties a range only after each owner has saved the documents of it that it can read, in its store or its log (P9). */
-final class SavedDocumentsCheck {
+/**
+ * Checks that a salvage empties a range only after each owner has saved the documents of it that it can read, in its store or its log
+ * (P9). The one exception is a stopped owner that the operator has removed and that has sent nothing for the demotion timeout.
+ */
+public final class SavedDocumentsCheck {
     private final SimulatedCluster cluster;
     private final List<Copy> readableCopies = new ArrayList<>();
 
-    /** Whether the owner was running at any repetition of the request. */
-    private final Map<Save, Boolean> wasRunningBySave = new HashMap<>();
+    private final long startNanos;
+    private final Map<String, Long> lastSendNanosByNodeId = new HashMap<>();
+
+    /** Whether the owner was running, or exempt from the save, at any repetition of the request. */
+    private final Map<Save, Boolean> isPermittedBySave = new HashMap<>();
 
     private record Save(String nodeId, long arcId, long fileId, List<Interval> intervals) {}
 
@@ -35,19 +42,21 @@ final class SavedDocumentsCheck {
         }
     }
 
-    SavedDocumentsCheck(SimulatedCluster cluster) {
+    public SavedDocumentsCheck(SimulatedCluster cluster) {
         this.cluster = cluster;
+        this.startNanos = getNanos();
     }
 
     /** Takes only the ranges from the request, so that an owner which gets none is checked too. */
-    void observeMessage(Envelope envelope) {
+    public void observeMessage(Envelope envelope) {
+        lastSendNanosByNodeId.put(envelope.senderId(), getNanos());
         if (envelope.message() instanceof PeerMessage.Call call
                 && call.request() instanceof RepairRequest.SaveIntervals request) {
             for (String nodeId : listOwners(request.arcId())) {
                 boolean isRunning = cluster.getNode(nodeId).isRunning();
-                wasRunningBySave.merge(
+                isPermittedBySave.merge(
                         new Save(nodeId, request.arcId(), request.fileId(), request.intervals()),
-                        isRunning,
+                        isRunning || isExemptFromSave(nodeId),
                         Boolean::logicalOr);
                 if (!isRunning) {
                     continue;
@@ -59,7 +68,7 @@ final class SavedDocumentsCheck {
         } else if (envelope.message() instanceof PeerMessage.Call call
                 && call.request() instanceof RepairRequest.PrepareReplay request) {
             for (String nodeId : listOwners(request.arcId())) {
-                if (!wasRunningBySave.getOrDefault(
+                if (!isPermittedBySave.getOrDefault(
                         new Save(nodeId, request.arcId(), request.fileId(), request.lostIntervals()), true)) {
                     throw new AssertionError("a salvage of arc " + request.arcId()
                             + " continues without the copy of the stopped owner " + nodeId);
@@ -77,6 +86,16 @@ final class SavedDocumentsCheck {
             }
         }
         cluster.getEnvironment().coverage().add("saved_copies_checked", readableCopies.size());
+    }
+
+    private boolean isExemptFromSave(String nodeId) {
+        Member member = cluster.getTopology().findMember(nodeId);
+        long silenceNanos = getNanos() - lastSendNanosByNodeId.getOrDefault(nodeId, startNanos);
+        return member != null && member.isLeaving() && silenceNanos >= cluster.getDemotionNanos();
+    }
+
+    private long getNanos() {
+        return cluster.getEnvironment().events().getNanos();
     }
 
     /** The topology can lack an arc that a split has just created. */

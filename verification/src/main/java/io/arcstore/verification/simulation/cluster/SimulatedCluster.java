@@ -86,6 +86,10 @@ public final class SimulatedCluster {
         return environment;
     }
 
+    public long getDemotionNanos() {
+        return config.options().demotionNanos();
+    }
+
     public Network getNetwork() {
         return network;
     }
