@@ -30,3 +30,17 @@ A salvage saves the later mutations of a deleted subtree. Distinct names also ke
 **Tests.** `SavedFileOrderTest` applies the steps. `ArcSalvageTest.savedRecursiveDeleteIsFollowedByTheLaterPutsOfItsSubtree`.
 
 **Cost.** A lost recursive delete across partitions takes manual work.
+
+## The files of a repaired arc looked like lost writes
+
+**Found by** an independent tester. The steps overwrote and deleted later writes of an arc that had lost nothing.
+
+**Cause.** A node deletes its pending files only when none of its replicas has lost entries. The override of one arc thus kept those of another, which its peers had repaired.
+
+**Fix.** They get the suffix `-repaired`, and no position in the order.
+
+**Rejected.** Deleting them per arc. A replica is also repaired by owners that have accepted a loss without its node, and its files can then be the last copy.
+
+**Limit.** A replica whose repair is still running at the override gets no suffix.
+
+**Test.** `SavedFileOrderTest.setOfAnArcThatItsPeersRepairedIsMarked`.

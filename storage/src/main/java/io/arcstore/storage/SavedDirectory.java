@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The subdirectory {@code saved} of a data directory. Only an operator deletes its permanent files. */
@@ -89,9 +90,11 @@ public final class SavedDirectory implements SavedFiles {
     }
 
     @Override
-    public synchronized void keepPendingFiles() throws IOException {
+    public synchronized void keepPendingFiles(UnaryOperator<String> renamer) throws IOException {
         for (Path file : listPaths(pendingDirectory, SUFFIX)) {
-            Files.move(file, directory.resolve(file.getFileName()));
+            String fileName = file.getFileName().toString();
+            String name = fileName.substring(0, fileName.length() - SUFFIX.length());
+            Files.move(file, directory.resolve(renamer.apply(name) + SUFFIX));
             DurableFiles.syncPath(directory);
         }
     }

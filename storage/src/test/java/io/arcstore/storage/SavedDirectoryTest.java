@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,7 +33,7 @@ class SavedDirectoryTest {
         });
         files.writePendingFile("empty", sink -> sink.acceptLines(List.of()));
 
-        files.keepPendingFiles();
+        files.keepPendingFiles(UnaryOperator.identity());
 
         assertThat(files.listFiles()).extracting(SavedFile::recordCount).containsExactly(2L);
     }
@@ -46,7 +47,7 @@ class SavedDirectoryTest {
         });
         assertThat(files.hasFile("copy")).isTrue();
 
-        files.keepPendingFiles();
+        files.keepPendingFiles(UnaryOperator.identity());
 
         assertThat(files.hasFile("copy")).isTrue();
     }

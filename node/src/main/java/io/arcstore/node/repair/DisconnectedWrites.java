@@ -9,6 +9,7 @@ import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.Response;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
@@ -59,7 +60,7 @@ final class DisconnectedWrites {
             }
             if (isPermanent) {
                 saveUnappliedWrites();
-                files.keepPendingFiles();
+                files.keepPendingFiles(this::getPermanentName);
             }
             return true;
         } catch (IOException failure) {
@@ -87,6 +88,25 @@ final class DisconnectedWrites {
                 LOGGER.warn("Cannot delete the pending saved files.", failure);
             }
         }
+    }
+
+    Response keepPendingFiles() {
+        return DocumentSaver.runFileTask(() -> {
+            files.keepPendingFiles(this::getPermanentName);
+            return new Response.Done();
+        });
+    }
+
+    /**
+     * Marks the files of a replica that the other owners have repaired. They can still be the last copy, if those owners have accepted
+     * a loss without this node.
+     */
+    private String getPermanentName(String pendingName) {
+        boolean isRepaired = replicas.listDurableReplicas().stream()
+                .filter(replica -> !replica.hasLostEntries())
+                .map(replica -> replica.getId().arcId())
+                .anyMatch(arcId -> MutationSaver.isOwnLogFile(pendingName, arcId) && findMachine(arcId) != null);
+        return isRepaired ? pendingName + "-repaired" : pendingName;
     }
 
     private void saveUnappliedWrites() throws IOException {

@@ -105,13 +105,6 @@ final class DocumentSaver {
                         callback));
     }
 
-    Response keepPendingFiles() {
-        return runFileTask(() -> {
-            files.keepPendingFiles();
-            return new Response.Done();
-        });
-    }
-
     void listFiles(Consumer<Response> responder) {
         store.computeOffLoop(() -> runFileTask(() -> new RepairResponse.SavedFileList(files.listFiles())), responder);
     }

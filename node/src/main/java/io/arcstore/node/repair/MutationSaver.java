@@ -63,6 +63,11 @@ final class MutationSaver {
                 .toList();
     }
 
+    /** Returns whether {@code name} is that of a file of {@code arcId} with the source {@link Source#OWN_LOG}. */
+    static boolean isOwnLogFile(String name, long arcId) {
+        return name.matches("(writes|edits|superseded|unordered)-arc" + arcId + "-\\d+");
+    }
+
     /** {@code mutations} are in log order, and precede those of all earlier calls. */
     void saveEarlierMutations(List<Mutation> mutations) throws IOException {
         List<SavedFiles.Line> puts = new ArrayList<>();

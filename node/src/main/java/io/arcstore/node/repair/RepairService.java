@@ -102,7 +102,7 @@ public final class RepairService {
             case RepairRequest.FindRetainedRange find -> {
                 Response answer = recreator.answerRequest(find);
                 // The arc may now start empty, even if this node has missed the override.
-                responder.accept(answer instanceof Response.Done ? saver.keepPendingFiles() : answer);
+                responder.accept(answer instanceof Response.Done ? disconnectedWrites.keepPendingFiles() : answer);
             }
             case RepairRequest.ConfirmSplit _ -> responder.accept(new Response.Done());
             case RepairRequest.FreezeReplica freeze -> freezeReplica(freeze.arcId(), responder);

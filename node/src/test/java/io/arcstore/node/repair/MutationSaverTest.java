@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,7 +103,7 @@ class MutationSaverTest {
         }
 
         @Override
-        public void keepPendingFiles() {
+        public void keepPendingFiles(UnaryOperator<String> renamer) {
             throw new UnsupportedOperationException();
         }
 

@@ -4,6 +4,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.SavedFile;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The files in which a node saves what an operator's override drops. Its methods block, and any thread may call them. */
 public interface SavedFiles {
@@ -32,8 +33,8 @@ public interface SavedFiles {
     /** Returns whether the file {@code name} exists, pending or permanent. */
     boolean hasFile(String name);
 
-    /** Makes the pending files permanent. */
-    void keepPendingFiles() throws IOException;
+    /** Makes the pending files permanent, each under the name that {@code renamer} returns for its pending name. */
+    void keepPendingFiles(UnaryOperator<String> renamer) throws IOException;
 
     void deletePendingFiles() throws IOException;
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Saved files in memory. Every append is durable. */
 public final class SimulatedSavedFiles implements SavedFiles {
@@ -42,8 +43,8 @@ public final class SimulatedSavedFiles implements SavedFiles {
     }
 
     @Override
-    public void keepPendingFiles() {
-        permanentFiles.putAll(pendingFiles);
+    public void keepPendingFiles(UnaryOperator<String> renamer) {
+        pendingFiles.forEach((name, lines) -> permanentFiles.put(renamer.apply(name), lines));
         pendingFiles.clear();
     }
 

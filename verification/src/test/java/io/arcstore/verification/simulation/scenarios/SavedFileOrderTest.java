@@ -16,15 +16,19 @@ import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Applies the steps of "Saved files" in docs/damage.md. The orders from 20 on are a second partition, on n4, n5 and n6. */
+/**
+ * Applies every record that "Saved files" in docs/damage.md orders. The orders from 20 on are a second partition, on n4, n5 and n6.
+ */
 class SavedFileOrderTest extends Scenario {
     private static final String FIRST_ORDER = ORDERS + "/1";
     private static final String SECOND_ORDER = ORDERS + "/21";
     private static final String THIRD_ORDER = ORDERS + "/22";
+    private static final String MIDDLE_ORDER = ORDERS + "/15";
     private static final List<String> SUFFIXES = List.of("-open", "-batch", "");
 
     private record FileSet(int suffixIndex, long fileId, String nodeId, String name) {}
@@ -93,6 +97,28 @@ class SavedFileOrderTest extends Scenario {
         assertResultOfSteps(Map.of(FIRST_ORDER, createValue(2), THIRD_ORDER, createValue(2)));
     }
 
+    @Test
+    void setOfAnArcThatItsPeersRepairedIsMarked() {
+        splitBefore(ORDERS + "/10");
+        cluster.runFor(SECOND);
+        Map<String, Integer> startIndexes = new TreeMap<>(countLogRecords(List.of("n1")));
+        writeMutations(Mutation.delete(BILLING));
+        cluster.runFor(SECOND);
+        startIndexes.putAll(countLogRecords(List.of("n2", "n3")));
+        writeMutations(Mutation.delete(ORDERS + "/11"));
+        eraseRecords(startIndexes, () -> {
+            writeMutations(Mutation.put(FIRST_ORDER, createValue(1)));
+            writeMutations(Mutation.put(MIDDLE_ORDER, NEW_VALUE));
+        });
+        writeMutations(Mutation.put(FIRST_ORDER, NEW_VALUE));
+        acceptLoss();
+
+        assertResultOfSteps(Map.of(FIRST_ORDER, NEW_VALUE, MIDDLE_ORDER, NEW_VALUE));
+        assertThat(cluster.getNode("n1").getSavedFiles().listLines(name -> name.endsWith("-repaired")))
+                .extracting(line -> PositionCodec.decodePath(line.position()))
+                .containsOnly(FIRST_ORDER);
+    }
+
     private void writeBatchAndReplaceItsSecondPart() {
         writeMutations(createBatch(1));
         writeMutations(Mutation.delete(SECOND_ORDER));
@@ -118,8 +144,13 @@ class SavedFileOrderTest extends Scenario {
         loseRecords(startIndexes, laterWrites);
     }
 
-    /** Erases the log records from {@code startIndexes} up to those of {@code laterWrites}, and accepts that loss. */
     private void loseRecords(Map<String, Integer> startIndexes, Runnable laterWrites) {
+        eraseRecords(startIndexes, laterWrites);
+        acceptLoss();
+    }
+
+    /** Erases the log records from {@code startIndexes} up to those of {@code laterWrites}. */
+    private void eraseRecords(Map<String, Integer> startIndexes, Runnable laterWrites) {
         cluster.runFor(SECOND);
         Map<String, Integer> endIndexes = countLogRecords(List.copyOf(startIndexes.keySet()));
         laterWrites.run();
@@ -127,6 +158,10 @@ class SavedFileOrderTest extends Scenario {
         startIndexes.keySet().forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
         restartWithLostLogRecords(startIndexes, endIndexes);
         checker.allowLostCommits();
+    }
+
+    private void acceptLoss() {
+        healCluster();
         cluster.runFor(5 * SECOND);
         cluster.getNodeIds().forEach(nodeId -> callNode(nodeId, new Request.DeclareNodesLost(List.of(), true)));
         cluster.awaitHealthy();
@@ -135,6 +170,7 @@ class SavedFileOrderTest extends Scenario {
     private void assertResultOfSteps(Map<String, String> expectedValues) {
         List<FileSet> fileSets = cluster.getNodes().stream()
                 .flatMap(node -> node.getSavedFiles().listFiles().stream().map(file -> parseName(node.getId(), file)))
+                .filter(fileSet -> !fileSet.name().endsWith("-repaired"))
                 .distinct()
                 .sorted(Comparator.comparingInt(FileSet::suffixIndex).thenComparingLong(FileSet::fileId))
                 .toList();
@@ -145,7 +181,7 @@ class SavedFileOrderTest extends Scenario {
                 .collect(Collectors.toMap(ObservedDocument::coordinate, ObservedDocument::value));
         // The history cannot express a loss, so no recorded read may see these documents.
         writeMutations(Mutation.deleteRecursive(ROOT));
-        assertThat(values).isEqualTo(expectedValues);
+        assertThat(values).as("the documents after the steps").isEqualTo(expectedValues);
     }
 
     private static FileSet parseName(String nodeId, SavedFile file) {
