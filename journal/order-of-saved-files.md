@@ -44,3 +44,18 @@ A salvage saves the later mutations of a deleted subtree. Distinct names also ke
 **Limit.** A replica whose repair is still running at the override gets no suffix.
 
 **Test.** `SavedFileOrderTest.setOfAnArcThatItsPeersRepairedIsMarked`.
+
+## The saver did not know a recent split
+
+**Found by** an independent tester. The steps deleted documents of an intact partition. A recursive delete within one partition was saved in `unordered-*`.
+
+**Cause.** A node saves at its start, before it replays a split that is newer than its checkpoint. The saver then had the extent from before the split, or none for a child arc.
+
+**Fix.** Without an extent, or with an unapplied split in the intact log, the kind of entry decides. A batch that the arc coordinates and a recursive delete that it prepares are unordered.
+A plain write is ordered.
+
+**Rejected.** Saving after the replay. A child whose split is lost never replays, and the entries are in no file while the node waits.
+
+**Cost.** The arc's own parts of those batches are unordered too. **Limit.** A split in or after the gap is not detected.
+
+**Tests.** `SavedFileOrderTest.batchAfterARecentSplitLeavesAnIntactPartitionUnchanged` and `recursiveDeleteWithinTheChildOfARecentSplitIsOrdered`.

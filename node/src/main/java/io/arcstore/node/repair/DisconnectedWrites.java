@@ -13,10 +13,14 @@ import io.arcstore.protocol.Response;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
+import io.arcstore.raft.UnreadableEntryException;
 import io.arcstore.storage.api.SavedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +59,7 @@ final class DisconnectedWrites {
         hasLastSaveFailed = false;
         try {
             for (DurableReplica replica : replicas.listDurableReplicas()) {
-                saveSlices(replica.getId().arcId(), replica.listDisconnectedSlices());
+                saveSlices(replica, replica.listDisconnectedSlices());
                 replica.releaseDisconnectedSlices();
             }
             if (isPermanent) {
@@ -113,7 +117,7 @@ final class DisconnectedWrites {
         for (DurableReplica durable : replicas.listDurableReplicas()) {
             ArcStateMachine machine = findMachine(durable.getId().arcId());
             if (machine == null) {
-                saveSlices(durable.getId().arcId(), durable.listReadableSlices());
+                saveSlices(durable, durable.listReadableSlices());
             } else {
                 createSaver(durable.getId().arcId(), MutationSaver.Source.OPEN_TRANSACTIONS)
                         .saveEarlierMutations(listUnfinishedMutations(machine, durable.getLog()));
@@ -150,20 +154,58 @@ final class DisconnectedWrites {
         return mutations;
     }
 
-    private void saveSlices(long arcId, List<Supplier<LogSlice>> slices) throws IOException {
-        if (arcId == Arc.CONTROLLER_ID) {
+    /** A node saves before it replays its log, so the state machine and the stored topology can both precede a split. */
+    private boolean mayHaveUnappliedSplit(DurableReplica replica) {
+        ArcStateMachine machine = findMachine(replica.getId().arcId());
+        RaftLog log = replica.getLog();
+        long appliedIndex = Math.max(log.getBaseIndex(), machine == null ? 0 : machine.getAppliedIndex());
+        try {
+            for (long index = appliedIndex + 1; index <= log.getLastIndex(); index++) {
+                if (UnappliedWrites.decodeCommand(log.getEntry(index)) instanceof Command.SplitArc) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (UnreadableEntryException _) {
+            return true;
+        }
+    }
+
+    /** Returns the mutations of {@code command} that can write another arc, whatever the extent of this one is. */
+    private static List<Mutation> listCrossArcMutations(@Nullable Command command) {
+        return UnappliedWrites.listWrites(command).stream()
+                .flatMap(List::stream)
+                .filter(mutation -> command instanceof Command.BeginTransaction
+                        || (command instanceof Command.PrepareTransaction
+                                && mutation.kind() == Mutation.Kind.DELETE_SUBTREE))
+                .toList();
+    }
+
+    private void saveSlices(DurableReplica replica, List<Supplier<LogSlice>> slices) throws IOException {
+        long arcId = replica.getId().arcId();
+        if (arcId == Arc.CONTROLLER_ID || slices.isEmpty()) {
             return;
         }
         MutationSaver saver = createSaver(arcId, MutationSaver.Source.OWN_LOG);
+        boolean isExtentUnknown = !saver.hasExtent() || mayHaveUnappliedSplit(replica);
+        Set<Mutation> unordered = Collections.newSetFromMap(new IdentityHashMap<>());
         List<Mutation> newestFirst = new ArrayList<>();
         long byteCount = 0;
         for (int sliceIndex = slices.size() - 1; sliceIndex >= 0; sliceIndex--) {
             for (Entry entry : slices.get(sliceIndex).get().entries().reversed()) {
-                UnappliedWrites.listWrites(entry).reversed().forEach(write -> newestFirst.addAll(write.reversed()));
+                Command command = UnappliedWrites.decodeCommand(entry);
+                UnappliedWrites.listWrites(command).reversed().forEach(write -> newestFirst.addAll(write.reversed()));
+                if (isExtentUnknown) {
+                    unordered.addAll(listCrossArcMutations(command));
+                }
                 byteCount += entry.getByteCount();
             }
             if (byteCount >= MAX_APPEND_BYTES || sliceIndex == 0) {
-                saver.saveEarlierMutations(newestFirst.reversed());
+                saver.saveEarlierMutations(
+                        newestFirst.reversed(),
+                        mutation -> unordered.contains(mutation)
+                                || (saver.hasExtent() && saver.mayWriteOtherArc(mutation)));
+                unordered.clear();
                 newestFirst.clear();
                 byteCount = 0;
             }

@@ -13,6 +13,7 @@ import io.arcstore.storage.api.SavedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,11 @@ final class MutationSaver {
 
     /** {@code mutations} are in log order, and precede those of all earlier calls. */
     void saveEarlierMutations(List<Mutation> mutations) throws IOException {
+        saveEarlierMutations(mutations, this::mayWriteOtherArc);
+    }
+
+    /** {@code isUnordered} selects the mutations for the file "unordered". */
+    void saveEarlierMutations(List<Mutation> mutations, Predicate<Mutation> isUnordered) throws IOException {
         List<SavedFiles.Line> puts = new ArrayList<>();
         List<SavedFiles.Line> edits = new ArrayList<>();
         List<SavedFiles.Line> superseded = new ArrayList<>();
@@ -81,7 +87,7 @@ final class MutationSaver {
             Interval later = overwritten.findContaining(mutation.position());
             if (later != null && later.encloses(mutation.getInterval())) {
                 superseded.add(createLine(mutation));
-            } else if (mayWriteOtherArc(mutation)) {
+            } else if (isUnordered.test(mutation)) {
                 unordered.add(createLine(mutation));
             } else {
                 (mutation.kind() == Mutation.Kind.PUT ? puts : edits).add(createLine(mutation));
@@ -96,7 +102,11 @@ final class MutationSaver {
         files.appendLines("unordered" + nameSuffix, isPending, unordered);
     }
 
-    private boolean mayWriteOtherArc(Mutation mutation) {
+    boolean hasExtent() {
+        return !extents.isEmpty();
+    }
+
+    boolean mayWriteOtherArc(Mutation mutation) {
         Interval interval = mutation.getInterval();
         return mutation.kind() == Mutation.Kind.DELETE_SUBTREE
                 ? extents.isEmpty() || !extents.stream().allMatch(extent -> extent.encloses(interval))

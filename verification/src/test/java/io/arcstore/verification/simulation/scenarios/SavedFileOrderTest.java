@@ -119,6 +119,27 @@ class SavedFileOrderTest extends Scenario {
                 .containsOnly(FIRST_ORDER);
     }
 
+    @Test
+    void batchAfterARecentSplitLeavesAnIntactPartitionUnchanged() {
+        splitBefore(ORDERS + "/10");
+        loseWrite(OWNERS, Mutation.delete(BILLING), () -> {
+            writeMutations(Mutation.put(MIDDLE_ORDER, OLD_VALUE), Mutation.put(SECOND_ORDER, NEW_VALUE));
+            writeMutations(Mutation.put(MIDDLE_ORDER, NEW_VALUE));
+        });
+
+        assertResultOfSteps(Map.of(FIRST_ORDER, OLD_VALUE, MIDDLE_ORDER, NEW_VALUE, SECOND_ORDER, NEW_VALUE));
+    }
+
+    @Test
+    void recursiveDeleteWithinTheChildOfARecentSplitIsOrdered() {
+        splitBefore(ORDERS + "/10");
+        writeMutations(Mutation.put(MIDDLE_ORDER + "/items/1", OLD_VALUE));
+        loseWrite(
+                OWNERS, Mutation.delete(ORDERS + "/11"), () -> writeMutations(Mutation.deleteRecursive(MIDDLE_ORDER)));
+
+        assertResultOfSteps(Map.of(FIRST_ORDER, OLD_VALUE));
+    }
+
     private void writeBatchAndReplaceItsSecondPart() {
         writeMutations(createBatch(1));
         writeMutations(Mutation.delete(SECOND_ORDER));
