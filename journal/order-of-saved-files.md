@@ -59,3 +59,17 @@ A plain write is ordered.
 **Cost.** The arc's own parts of those batches are unordered too. **Limit.** A split in or after the gap is not detected.
 
 **Tests.** `SavedFileOrderTest.batchAfterARecentSplitLeavesAnIntactPartitionUnchanged` and `recursiveDeleteWithinTheChildOfARecentSplitIsOrdered`.
+
+## Open: a set `-batch` can hold batches that were never lost
+
+**Found by** an independent tester. With one owner behind, the steps brought back a deleted document and overwrote a later put, both from before the gap.
+
+**Cause.** Each blocked replica sends its own last finished transaction, and the coordinator saves every later batch. The plain writes between those batches and the gap are in no file.
+
+**Not fixed.** The files are needed before the override, when it is unknown which log continues. If the other owners are then lost, the batches that the lagging owner lacks are the last copy.
+A fix needs a transaction number in each record, to compare with the state that continues.
+
+**The manual no longer has steps that apply files unchecked.** Each version of them had a counterexample, because a record has no version and no log index. The operator now compares each
+coordinate with an export, and the order of the sets is only a guide. The report of `recover` and `scrub` says so too.
+
+**Test.** `SavedFileOrderTest.batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterIntactWrites` is an expected failure.

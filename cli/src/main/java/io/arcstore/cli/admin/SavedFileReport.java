@@ -67,7 +67,8 @@ record SavedFileReport(List<NodeFile> files, List<String> unlistedNodeIds) {
         }
         return "\nSaved "
                 + files.stream().mapToLong(saved -> saved.file().recordCount()).sum()
-                + " readable records. They can be outdated, and their order matters, so follow 'Saved files' in docs/damage.md before 'arcstore import':"
+                + " readable records. Importing one can overwrite a later write that was never lost."
+                + " Compare each with 'arcstore export' first, as 'Saved files' in docs/damage.md describes:"
                 + files.stream()
                         .map(saved -> "\n  " + saved.file().recordCount() + " on " + saved.nodeId() + " in "
                                 + saved.file().path())

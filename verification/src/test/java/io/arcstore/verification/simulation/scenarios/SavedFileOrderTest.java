@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.SavedFile;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.storage.api.SavedFiles.Line;
@@ -138,6 +139,17 @@ class SavedFileOrderTest extends Scenario {
                 OWNERS, Mutation.delete(ORDERS + "/11"), () -> writeMutations(Mutation.deleteRecursive(MIDDLE_ORDER)));
 
         assertResultOfSteps(Map.of(FIRST_ORDER, OLD_VALUE));
+    }
+
+    @Test
+    @ExpectedFailure("the documents after the steps.*users/1/orders/21")
+    void batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterIntactWrites() {
+        cluster.getNode("n6").cutPower();
+        cluster.runFor(3 * SECOND);
+        writeBatchAndReplaceItsSecondPart();
+        loseWrite(List.of("n4", "n5"), Mutation.delete(PROFILE), () -> writeMutations(Mutation.delete(PROFILE)));
+
+        assertResultOfSteps(Map.of(FIRST_ORDER, createValue(1), THIRD_ORDER, NEW_VALUE));
     }
 
     private void writeBatchAndReplaceItsSecondPart() {
