@@ -73,3 +73,13 @@ A fix needs a transaction number in each record, to compare with the state that 
 coordinate with an export, and the order of the sets is only a guide. The report of `recover` and `scrub` says so too.
 
 **Test.** `SavedFileOrderTest.batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterIntactWrites` is an expected failure.
+
+## Open: `documents-*` can hold documents whose delete is intact
+
+**Found by** an independent tester. After `scrub --accept-loss`, importing the file brought back deleted documents.
+
+**Cause.** `ReadableVersionCursor` merges the [removed tables](readable-blocks-of-damaged-tables.md) with the live documents, and sees no tombstones. The applied delete has left the log, so no file has it.
+
+**Not fixed.** A tombstone has no version, so it can also be older than the document in the removed table, which is then the last copy. The manual warns of these documents.
+
+**Test.** `SalvageTest.documentOfARemovedTableIsHiddenByAnIntactDelete` is an expected failure.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.Interval;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.storage.TestFiles;
 import io.arcstore.storage.api.DamageModel;
 import io.arcstore.storage.api.StoreOperation.DeleteDocument;
@@ -210,6 +211,20 @@ class SalvageTest {
         TestFiles.flipBit(directory.resolve("damaged/" + baseTable.getName() + ".damaged"), 1_000_000, 0);
 
         assertThat(store.listPositionsIgnoringMarks(0)).hasSize(DOCUMENT_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure("the deleted document is readable")
+    void documentOfARemovedTableIsHiddenByAnIntactDelete() throws IOException {
+        store.writeChanges(List.of(new DeleteDocument(0, 0, encodeChild(0, 2000))));
+        store.flushStore();
+        TestFiles.flipBit(baseTable.path(), 0, 0);
+
+        store.verifyFiles();
+
+        assertThat(store.listPositionsIgnoringMarks(0).contains(encodeChild(0, 2000)))
+                .as("the deleted document is readable")
+                .isFalse();
     }
 
     @Test
