@@ -36,7 +36,7 @@ In the deleted cases both sides keep their stores and stop serving, until an ope
 
 | Case | Why it stays | Expected failure in `HistoryConflictsTest` |
 |---|---|---|
-| The first disk of a grown cluster is restored from a copy that was taken between two boots, and recovers before a member reaches it. The cluster stops. | It is the swapped run of this bug. Serving would be a guess. | `coldCopyOfTheFirstDiskDoesNotStopTheGrownCluster` |
+| The first disk of a grown cluster is restored from a copy that was taken between two boots, and [no member reaches it within 5 s](#a-restored-first-disk-stopped-a-running-cluster). The cluster stops. | It is the swapped run of this bug. Serving would be a guess. | `coldCopyOfTheFirstDiskDoesNotStopTheGrownCluster` |
 | A fork of machines with their `/dev/shm` grows from one node, or removes the owners of the controller. The valid disks, rebooted since the snapshot, quarantine their stores. | It breaks the premise. Without the second rule, every restored first disk and every old disk of a removed controller would stop the cluster. | `grownForkOfASnapshotDoesNotSupersedeARebootedSingleNode` |
 | Before the finalization, such a fork that has moved its controller ignores a client of the valid history, as in 0.3.0. That client still never uses it. | See below. | `reportStopsAGrownForkOfASnapshotBeforeTheFinalization` |
 
@@ -48,6 +48,25 @@ After a power cut, or an upgrade from 0.3.0, the gateway's report stopped the cl
 Until the finalization, a node now ignores a report if the second rule holds against it and the controller has moved since. That quarantines nothing and moves no client.
 From then on only an override or a recorded proof answers a report. So restart a client of an unrecorded fork before the finalization, or its report stops the cluster until `cluster recover`.
 The test is `reportOfARestoredFirstNodeDoesNotStopTheGrownClusterBeforeTheFinalization`.
+
+## A restored first disk stopped a running cluster
+
+**Found by** an independent tester on real processes, as a regression against 0.3.0. The first node of a grown cluster started without `--seeds` on a copy from between two boots.
+It recorded its recovery at once, before the next heartbeat of the running members. Both sides then stopped serving, while `/ready` returned 200.
+
+**Fix.** No rule can order the two histories, so the node avoids the second one. The only owner of a controller waits 5 s before its first recovery in a process that started on a stored topology.
+Meanwhile a member contacts it, and it adopts the later epoch. Members that share an arc with it send a heartbeat at least every 3 s.
+The controller now queries each down member every 2 to 3 s, and its owners announce themselves to removed addresses every 3 s. Both intervals were 10 s.
+`NodeReadiness` includes the conflict, so `/ready` returns 503 and `status` shows the node as `conflicted`.
+
+**Cost.** After a reboot, a single node serves 5 to 8 s later. So does a cluster with replication factor 1 after a reboot of its controller's owner. A restart of the process and `cluster init` do not wait.
+A healthy cluster sends no further query. By calculation, 80 down members of 240 cost the controller's leader 40 small frames per second instead of 8.
+Each owner of the controller dials at most 64 removed addresses per round, so 21 per second instead of 6.
+
+**Limits.** A fork that already exists stays one, also if 0.3.0 started it and only a client remembers it. A member that shares no arc counts as down only after several missed reports.
+With more than 64 removed addresses, an announcement can come too late.
+
+**Tests.** `RestoredFirstDiskTest` and `ForkedHistoryTest.nodeIsNotReadyWhileHistoriesConflict`.
 
 ## Tests
 

@@ -16,7 +16,8 @@ final class ControllerSession {
     /** Limits the scans of all rows while a commit is in progress. */
     private static final long FENCE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final long DOWN_MEMBER_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** Less than the 3 s between idle ticks. The only owner of a restored controller waits 5 s for this query. */
+    private static final long DOWN_MEMBER_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final ControllerHost host;
     private final StatusRelay statusRelay;

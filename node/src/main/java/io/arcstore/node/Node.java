@@ -195,6 +195,7 @@ public final class Node implements NodeEndpoint {
         replicas.load(metadata);
         repair.saveDisconnectedWrites();
         if (getTopology() != null) {
+            getHistoryGuard().requireContactWait();
             startRunning();
         }
     }

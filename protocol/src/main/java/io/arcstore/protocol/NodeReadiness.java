@@ -10,8 +10,10 @@ import java.util.stream.Collectors;
  *
  * @param recoveringReplicaCount the owned arcs in which it does not vote: also the controller's, but none that a move is copying
  * @param leaderlessReplicaCount the owned arcs in which it reaches no leader, also those of which it has no replica
+ * @param hasHistoryConflict whether it serves no document because another history conflicts with its own
  */
-public record NodeReadiness(long recoveringReplicaCount, long leaderlessReplicaCount, boolean isDiskStalled) {
+public record NodeReadiness(
+        long recoveringReplicaCount, long leaderlessReplicaCount, boolean isDiskStalled, boolean hasHistoryConflict) {
     /** Takes the owned arcs from {@code topology}, because a node with an empty disk has no replicas to report. */
     public static NodeReadiness compute(Response.NodeStatus status, Topology topology) {
         String nodeId = status.nodeId();
@@ -34,10 +36,15 @@ public record NodeReadiness(long recoveringReplicaCount, long leaderlessReplicaC
                 .filter(replica ->
                         replica.leader() == null && replica.arc().owners().contains(nodeId))
                 .count();
-        return new NodeReadiness(recoveringArcIds.size(), missingCount + leaderlessCount, status.isDiskStalled());
+        StalenessEvidence evidence = status.stalenessEvidence();
+        return new NodeReadiness(
+                recoveringArcIds.size(),
+                missingCount + leaderlessCount,
+                status.isDiskStalled(),
+                evidence != null && evidence.rivalEpoch() > 0);
     }
 
     public boolean isReady() {
-        return recoveringReplicaCount == 0 && leaderlessReplicaCount == 0 && !isDiskStalled;
+        return recoveringReplicaCount == 0 && leaderlessReplicaCount == 0 && !isDiskStalled && !hasHistoryConflict;
     }
 }

@@ -30,6 +30,10 @@ final class HistoryProber implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final long MIN_RETRY_MILLIS = 200;
     private static final long MAX_RETRY_MILLIS = 10_000;
+
+    /** Less than the time for which the only owner of a restored controller waits for a contact. */
+    private static final long ANNOUNCEMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final int MAX_ANNOUNCEMENTS_PER_ROUND = 64;
 
     private final NodeConfiguration configuration;
@@ -83,7 +87,7 @@ final class HistoryProber implements AutoCloseable {
 
     /** No other traffic reaches a removed node, which may run a fork on an old disk. */
     private void announceToRemovedMembers(Node node) {
-        loop.schedule(TimeUnit.MILLISECONDS.toNanos(MAX_RETRY_MILLIS), () -> announceToRemovedMembers(node));
+        loop.schedule(ANNOUNCEMENT_INTERVAL_NANOS, () -> announceToRemovedMembers(node));
         Topology topology = node.getTopology();
         if (topology == null
                 || !topology.getPlacement(Arc.CONTROLLER_ID)

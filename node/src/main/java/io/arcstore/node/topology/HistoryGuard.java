@@ -36,6 +36,9 @@ public final class HistoryGuard {
 
     private static final long CLEARANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Exceeds the 3 s within which a running cluster contacts a silent member, plus the time to connect. */
+    private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private static final long OVERRIDE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** More than two of the intervals at which a controller contacts its silent and its removed members. */
@@ -68,6 +71,7 @@ public final class HistoryGuard {
     private Request.@Nullable ReportHistory signedReport;
     private long lastRivalAnswerNanos;
     private boolean isPolling;
+    private boolean isContactWaitRequired;
     private Runnable onCleared = () -> {};
     private long clearanceEndNanos;
     private long overrideEndNanos;
@@ -94,6 +98,11 @@ public final class HistoryGuard {
     /** Sets the configured seeds that are no current or former members, and have not answered since the start of the process. */
     public void setSilentSeeds(List<String> addresses) {
         silentSeeds = addresses;
+    }
+
+    /** Makes the first recovery of a controller with one owner wait for members that the stored topology may lack. */
+    public void requireContactWait() {
+        isContactWaitRequired = true;
     }
 
     /** Returns whether a node with a rival history has recently sent its topology. No override is accepted then. */
@@ -268,16 +277,28 @@ public final class HistoryGuard {
             return;
         }
         onCleared = task;
-        if (!isPolling) {
-            isPolling = true;
-            List<String> memberIds = context.topology().get().getCluster().members().stream()
-                    .map(Member::id)
-                    .toList();
-            // The second round has what clients have reported while the first waited for silent members.
-            collectStatuses(
-                    memberIds,
-                    first -> collectStatuses(List.copyOf(first.keySet()), second -> finishPoll(second, loggedEpoch)));
+        if (isPolling) {
+            return;
         }
+        isPolling = true;
+        List<String> ownerIds =
+                context.topology().get().getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes();
+        if (isContactWaitRequired && ownerIds.size() == 1) {
+            isContactWaitRequired = false;
+            context.scheduler().schedule(CONTACT_TIMEOUT_NANOS, () -> startPoll(loggedEpoch));
+        } else {
+            startPoll(loggedEpoch);
+        }
+    }
+
+    private void startPoll(long loggedEpoch) {
+        List<String> memberIds = context.topology().get().getCluster().members().stream()
+                .map(Member::id)
+                .toList();
+        // The second round has what clients have reported while the first waited for silent members.
+        collectStatuses(
+                memberIds,
+                first -> collectStatuses(List.copyOf(first.keySet()), second -> finishPoll(second, loggedEpoch)));
     }
 
     /** Yields the status of each node that answers, by its id. */

@@ -7,7 +7,7 @@ const MAX_HOT_ROWS = 20;
 const MAX_MOVE_ROWS = 200;
 const MAX_DOCUMENT_CHARACTERS = 20000;
 const MIN_ARC_WIDTH = 0.003;
-const STATES_BY_SEVERITY = ['unreachable', 'stalled', 'damaged', 'leaderless', 'behind', 'recovering', 'leaving', 'drained', 'up'];
+const STATES_BY_SEVERITY = ['unreachable', 'conflicted', 'stalled', 'damaged', 'leaderless', 'behind', 'recovering', 'leaving', 'drained', 'up'];
 const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
 
 const getElement = id => document.getElementById(id);

@@ -8,7 +8,9 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.History;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.NodeReadiness;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
 import io.arcstore.routing.Router;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
@@ -345,6 +347,28 @@ class ForkedHistoryTest {
         callEveryNode(client, new Request.DeclareNodesLost(List.of()));
 
         assertThat(client.awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    @Test
+    void nodeIsNotReadyWhileHistoriesConflict() {
+        History rival = new History(2, List.of(new History.Recovery(2, 1, 1, 1, true)));
+        SimulatedClient client = cluster.createClient();
+        assertThat(cluster.getNodeIds()).allMatch(this::isReady);
+
+        callEveryNode(client, new Request.ReportHistory(cluster.getTopology().getClusterId(), rival));
+
+        assertThat(cluster.getNodeIds()).noneMatch(this::isReady);
+        callEveryNode(client, new Request.DeclareNodesLost(List.of()));
+        cluster.awaitHealthy();
+        assertThat(cluster.getNodeIds()).allMatch(this::isReady);
+    }
+
+    private boolean isReady(String nodeId) {
+        Response.NodeStatus status = cluster.getOperator()
+                .callNode(nodeId, new Request.GetNodeStatus())
+                .awaitValue()
+                .requireType(Response.NodeStatus.class);
+        return NodeReadiness.compute(status, cluster.getTopology()).isReady();
     }
 
     private boolean isRivalProven(String nodeId) {

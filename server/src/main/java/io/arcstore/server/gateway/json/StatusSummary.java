@@ -119,6 +119,9 @@ public record StatusSummary(
             return "unreachable";
         }
         NodeReadiness readiness = NodeReadiness.compute(node.status(), topology);
+        if (readiness.hasHistoryConflict()) {
+            return "conflicted";
+        }
         if (readiness.isDiskStalled()) {
             return "stalled";
         }
