@@ -13,3 +13,8 @@
 **Test.** `ZoneRemovalTest`.
 
 **Cost.** A zone that has been down for the rebuild delay and rebuilt elsewhere can now be removed. A running node that is alone in its zone must still be stopped first, which leaves its arcs without that copy until the rebuild.
+
+## A failed zone then permitted the removal of a live one
+
+A second tester removed the last node of one of two live zones, beside a dead node in a third. That was accepted and never completed, because the dead zone still counted as a replacement.
+While the arcs span fewer zones than the members, only the zones that they use now count. The test is `ZoneRemovalTest.failedZoneDoesNotPermitTheRemovalOfALiveOne`.

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -120,8 +121,9 @@ final class AdminEdits {
         int replicationFactor = topology.getSettings().replicationFactor();
         // Only a separation that the members allow and that some arc has must be kept.
         List<Collection<Long>> distributions = listZoneDistributions(topology);
+        long possibleZoneCount = Math.min(replicationFactor, countStayingZones(members));
         long requiredZoneCount = Math.min(
-                Math.min(replicationFactor, countStayingZones(members)),
+                possibleZoneCount,
                 distributions.stream().mapToInt(Collection::size).max().orElseThrow());
         long allowedReplicasPerZone = Math.max(
                 countReplicasPerZone(members, replicationFactor),
@@ -138,7 +140,9 @@ final class AdminEdits {
             throw createRefusal(prefix + "nodes: " + nodeCount + " for a replication factor of " + replicationFactor
                     + "; add a node first");
         }
-        long zoneCount = countStayingZones(members);
+        // If the arcs span fewer zones than the members, the unused zones have failed and can replace no other.
+        long zoneCount = countStayingZones(
+                requiredZoneCount < possibleZoneCount ? filterByUsedZones(topology, members) : members);
         if (zoneCount < requiredZoneCount) {
             throw createRefusal(prefix + "zones: " + zoneCount + " where an arc now spans " + requiredZoneCount
                     + ZONE_REFUSAL_ADVICE);
@@ -148,6 +152,19 @@ final class AdminEdits {
             throw createRefusal(prefix + "nodes in a zone: another would hold " + replicasPerZone
                     + " replicas of each arc instead of " + allowedReplicasPerZone + ZONE_REFUSAL_ADVICE);
         }
+    }
+
+    private static List<Member> filterByUsedZones(Topology topology, List<Member> members) {
+        Set<String> involvedIds = topology.getPlacements().stream()
+                .flatMap(row -> row.getInvolvedNodes().stream())
+                .collect(Collectors.toSet());
+        Set<String> usedZones = members.stream()
+                .filter(member -> involvedIds.contains(member.id()))
+                .map(Member::zone)
+                .collect(Collectors.toSet());
+        return members.stream()
+                .filter(member -> usedZones.contains(member.zone()))
+                .toList();
     }
 
     /** Returns the number of replicas in each zone, for each distinct list of current or target owners. */

@@ -38,6 +38,24 @@ class ZoneRemovalTest {
     }
 
     @Test
+    void failedZoneDoesNotPermitTheRemovalOfALiveOne() {
+        FakeCluster zoned = new FakeCluster(3, 1);
+        zoned.call(new ControllerRequest.ChangeSettings(null, null, 60_000L));
+        zoned.changeMembers(new AddNodes(
+                null, List.of(FakeCluster.createMember("n4", "live"), FakeCluster.createMember("n5", "failed"))));
+        zoned.runUntilBacklogIsZero();
+        zoned.downNodes.add("n5");
+        zoned.runUntil(() -> zoned.getTopology().getPlacements().stream()
+                .noneMatch(row -> row.getInvolvedNodes().contains("n5")));
+
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n4"))))
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.message()).contains("too few zones"));
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n5")))).isNotInstanceOf(Response.ErrorResponse.class);
+    }
+
+    @Test
     void emptyNodeCannotBeRemovedWhileALeavingZoneWaitsForIt() {
         FakeCluster zoned = new FakeCluster(3, 3);
         zoned.downNodes.add("n4");
