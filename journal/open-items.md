@@ -41,6 +41,9 @@ None is confirmed.
 - With several nodes per machine, 3 of 2,191 random layouts at factor 5 shared a machine needlessly, and 58 missed their byte shares.
 - A leader that loses its state machine before the next maintenance may read damaged spilled entries in `UnappliedLogReader.readLog` or `DurableReplica.listReadableSlices`.
 - Slow DNS lookups of four hosts at once delay a client's other connections.
+- A node that misses an override deletes its pending saved files once it is repaired, although they can be the last copy.
+- `status` does not name an arc whose new owners all start on old disks after a reboot ([lost-move-is-not-reported.md](lost-move-is-not-reported.md)).
+- An idle client holds connections to every member, so many of them could reach a node's limit.
 - An unfinished commit stays in the coordinator's state once its participant has split.
 - Once another program has taken the inodes of the compactions, a compaction of over 16 tables may fail, and restarts then use up the rest.
 - The source of a move that lasts over a day holds a RocksDB snapshot, which delays its erasure.
