@@ -37,6 +37,7 @@ In the deleted cases both sides keep their stores and stop serving, until an ope
 | Case | Why it stays | Expected failure in `HistoryConflictsTest` |
 |---|---|---|
 | The first disk of a grown cluster is restored from a copy that was taken between two boots, and [no member reaches it within 5 s](#a-restored-first-disk-stopped-a-running-cluster). The cluster stops. | It is the swapped run of this bug. Serving would be a guess. | `coldCopyOfTheFirstDiskDoesNotStopTheGrownCluster` |
+| Release 0.3.0 has healed such a fork, and an upgraded gateway that once reached it stops the cluster during the upgrade. | The same two histories. | `reportOfAColdCopyDoesNotStopTheGrownClusterBeforeTheFinalization` |
 | A fork of machines with their `/dev/shm` grows from one node, or removes the owners of the controller. The valid disks, rebooted since the snapshot, quarantine their stores. | It breaks the premise. Without the second rule, every restored first disk and every old disk of a removed controller would stop the cluster. | `grownForkOfASnapshotDoesNotSupersedeARebootedSingleNode` |
 | Before the finalization, such a fork that has moved its controller ignores a client of the valid history, as in 0.3.0. That client still never uses it. | See below. | `reportStopsAGrownForkOfASnapshotBeforeTheFinalization` |
 

@@ -70,6 +70,18 @@ class HistoryConflictsTest {
                 .isFalse();
     }
 
+    /** Release 0.3.0 has healed this fork by its wall clocks, and recorded no proof. */
+    @Test
+    @ExpectedFailure("the upgraded cluster stops")
+    void reportOfAColdCopyDoesNotStopTheGrownClusterBeforeTheFinalization() {
+        Topology valid = HistoryFixtures.withInitialVersion(createTopology(OLD_NODES, 4, List.of(), RECOVERY));
+        Topology fork = createTopology(List.of("n1"), 1, List.of(), new Recovery(2, 200, 1, 9000, false));
+
+        assertThat(HistoryConflicts.isDisputedByReport(valid, fork.getHistory()))
+                .as("the upgraded cluster stops")
+                .isFalse();
+    }
+
     /** The fork is a machine that was restored with its watermark. The topologies equal those of a restored first disk. */
     @Test
     @ExpectedFailure("the valid history is superseded")
