@@ -187,9 +187,9 @@ class ExpensiveReadTest extends Scenario {
         storeDeepDocuments(Layout.STRIPES, 10_000);
         addDiskLatency(20 * MILLISECOND);
         List<Subring> subrings = createShallowSubrings(50);
-        startRead(subrings);
+        var _ = startRead(subrings);
         cluster.runFor(100 * MILLISECOND);
-        startRead(subrings);
+        var _ = startRead(subrings);
         cluster.runFor(3400 * MILLISECOND);
         long startNanos = getNanos();
 
