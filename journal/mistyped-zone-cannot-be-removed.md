@@ -18,3 +18,12 @@
 
 A second tester removed the last node of one of two live zones, beside a dead node in a third. That was accepted and never completed, because the dead zone still counted as a replacement.
 While the arcs span fewer zones than the members, only the zones that they use now count. The test is `ZoneRemovalTest.failedZoneDoesNotPermitTheRemovalOfALiveOne`.
+
+## Open
+
+A third tester showed that unused zones are a poor substitute for failed ones. A fix should count the zones of the members that the planner does not avoid, which `AdminEdits` does not know. It was not attempted.
+
+| Case | Expected failure in `ZoneRemovalTest` |
+|---|---|
+| With four zones, one of them dead and rebuilt, the removal of a live one is accepted and never completes. The dead node can then not be removed. Release 0.3.0 merged zones instead. | `failedFourthZoneDoesNotPermitTheRemovalOfALiveOne` |
+| In the 3 s before the first moves to new zones are planned, the removal of the only former zone is refused. Release 0.3.0 accepted it. A retry succeeds. | `zoneCanBeRemovedJustAfterItsReplacementsHaveJoined` |

@@ -69,6 +69,22 @@ class JoiningNodeTest {
     }
 
     @Test
+    @ExpectedFailure("backlog after the removal")
+    void removalCompletesBesideARebuiltMemberAfterAFailover() {
+        cluster.call(new ControllerRequest.ChangeSettings(null, null, 300_000L));
+        cluster.downNodes.add("n6");
+        cluster.runForSeconds(310);
+        cluster.runUntilBacklogIsZero();
+        cluster.failOver();
+
+        cluster.changeMembers(new ControllerRequest.RemoveNodes(List.of("n5")));
+        cluster.runUntil(() -> cluster.getTopology().findMember("n5") == null);
+        cluster.runForSeconds(60);
+
+        assertThat(cluster.getBacklogRecords()).as("backlog after the removal").isZero();
+    }
+
+    @Test
     void growthCompletesWhileAnOlderMemberIsDown() {
         cluster.downNodes.add("n3");
         cluster.runForSeconds(20);

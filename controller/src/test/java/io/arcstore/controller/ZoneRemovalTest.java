@@ -2,12 +2,14 @@ package io.arcstore.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerRequest.AddNodes;
 import io.arcstore.protocol.ControllerRequest.RemoveNodes;
 import io.arcstore.protocol.ControllerRequest.ReplaceNode;
 import io.arcstore.protocol.Response;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +55,37 @@ class ZoneRemovalTest {
                         Response.ErrorResponse.class,
                         error -> assertThat(error.message()).contains("too few zones"));
         assertThat(zoned.changeMembers(new RemoveNodes(List.of("n5")))).isNotInstanceOf(Response.ErrorResponse.class);
+    }
+
+    @Test
+    @ExpectedFailure("the removal of a live zone")
+    void failedFourthZoneDoesNotPermitTheRemovalOfALiveOne() {
+        FakeCluster zoned = new FakeCluster(4, 4);
+        zoned.addNode("n5");
+        zoned.call(new ControllerRequest.ChangeSettings(null, null, 60_000L));
+        zoned.runUntilBacklogIsZero();
+        zoned.downNodes.add("n4");
+        zoned.runUntil(() -> zoned.getTopology().getPlacements().stream()
+                .noneMatch(row -> row.getInvolvedNodes().contains("n4")));
+
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n3"))))
+                .as("the removal of a live zone")
+                .isInstanceOf(Response.ErrorResponse.class);
+    }
+
+    @Test
+    @ExpectedFailure("the removal of the former zone")
+    void zoneCanBeRemovedJustAfterItsReplacementsHaveJoined() {
+        FakeCluster zoned = new FakeCluster(3, 1);
+        zoned.changeMembers(new AddNodes(
+                null,
+                Stream.of("n4", "n5", "n6")
+                        .map(nodeId -> FakeCluster.createMember(nodeId, nodeId))
+                        .toList()));
+
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n1", "n2", "n3"))))
+                .as("the removal of the former zone")
+                .isNotInstanceOf(Response.ErrorResponse.class);
     }
 
     @Test
