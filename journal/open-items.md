@@ -32,6 +32,11 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 - An arc whose every owner is damaged beyond parity waits for an operator.
 - `SteadyDeletesIT` once lost its topology after a clean stop ([compressed-values.md](compressed-values.md#open)). The probable cause was fixed in 02fe131: a manifest that grew while it was copied was "restored" at the wrong offsets.
 
+## Confirmed without a test
+
+- Seed 15414 at 8afbc2df ends with an arc without a leader. Two of its owners had started on old disks, 7 s apart, and both report lost entries in their votes. The third has the longest log. The cause was not analysed.
+- With 10 to 30 batches per second that reuse a key, or whose condition fails, most other batches of that split root can get `OVERLOADED`. A transaction reports only one failed write. An independent tester repeated it with 5 ms of link delay; 0.3.0 behaves alike for conditions.
+
 ## Leads
 
 None is confirmed.
@@ -44,6 +49,7 @@ None is confirmed.
 - A node that misses an override deletes its pending saved files once it is repaired, although they can be the last copy.
 - `status` does not name an arc whose new owners all start on old disks after a reboot ([lost-move-is-not-reported.md](lost-move-is-not-reported.md)).
 - An idle client holds connections to every member, so many of them could reach a node's limit.
+- At factor 5, the check of a removal still counts a dead zone in `countReplicasPerZone`.
 - An unfinished commit stays in the coordinator's state once its participant has split.
 - Once another program has taken the inodes of the compactions, a compaction of over 16 tables may fail, and restarts then use up the rest.
 - The source of a move that lasts over a day holds a RocksDB snapshot, which delays its erasure.
