@@ -50,7 +50,7 @@ An independent tester ran a throttled move under a quota that `df` does not show
 
 **Still open.** Nothing tells the node its quota. In the same run, puts were still refused for about 3 s each time that the file reached it.
 
-**Test.** `ThrottledMoveTest.fullLeaderDropsItsTemporaryFile`.
+**Tests.** `ThrottledMoveTest.fullLeaderDropsItsTemporaryFile`, and the expected failure `temporaryFileDoesNotExhaustAQuota`.
 
 ## A salvage read a damaged temporary file
 

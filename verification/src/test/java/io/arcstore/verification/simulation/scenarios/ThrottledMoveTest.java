@@ -61,6 +61,21 @@ class ThrottledMoveTest extends Scenario {
         });
     }
 
+    /** The quota of the leader has room for five spilled puts. See journal/throttled-move-starts-over.md. */
+    @Test
+    @ExpectedFailure("error code of the put.*DISK_FULL")
+    void temporaryFileDoesNotExhaustAQuota() {
+        RaftLog log = inspector.findReplica("n1", ARC_ID).getRaft().getLog();
+        addRepair(() -> getDisk("n1").setQuotaExhausted(false));
+
+        assertMoveEnds(second -> {
+            getDisk("n1").setQuotaExhausted(log.getSpilledIndex() - log.getBaseIndex() > 5);
+            assertThat(awaitErrorCode(client.put(PROFILE, createValue(second))))
+                    .as("error code of the put in second %d", second)
+                    .isNull();
+        });
+    }
+
     @Test
     void leaderPreparesASalvageAlthoughItsTemporaryFileIsDamaged() {
         assertMoveEnds(second -> {
