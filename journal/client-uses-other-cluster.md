@@ -26,3 +26,7 @@ A gateway that outlives its cluster now answers 503 with the reason, and writes 
 that cluster: for a single node, that is this bug again. If only the foreign seed answers a new client, nothing shows the mistake.
 
 **Tests.** `ReusedAddressTest`, `NodeNetworkTest.peerOfAnotherClusterIsRefused`.
+
+A tester found that `clientsUseOnlyTheirOwnCluster` passes without the client's checks of the cluster id and the node id. The node's refusal of the `Hello` suffices there, and the foreign node has the same node id.
+The client's checks remain necessary for empty nodes and earlier releases. Each check now has a test that fails without it alone: `IdentityCheckTest`, `ConnectionIdentityTest`, `StatusQueryTest`, `ResumeBlockersTest`,
+`TopologyDeltaTest`, `NodeNetworkTest`, `HistoryProberTest` and `RivalTopologyTest`.

@@ -14,7 +14,7 @@
 | A gateway that had seen an override under a fast clock stopped the cluster after each later one. | The epochs after an override came from the wall clock alone. | An override also skips every epoch in the evidence that the controller's leader has. |
 | `node remove` on a fork could quarantine the nodes to which the valid controller had moved. | Any removal of a majority of the owners counted as proof. | It counts for the owners from before the fork, or if the remover went on without a recovery and moved its controller. |
 | A grown fork of snapshots could quarantine nodes that had joined the valid history later. | Their controller counted as handed over. | The rival must list them, as members or as removed. |
-| A fork waited for the owners in an outdated topology of its rival. | It kept the first topology. | A later one with other owners replaces it. No test covers this. |
+| A fork waited for the owners in an outdated topology of its rival. | It kept the first topology. | A later one with other owners replaces it (`RivalTopologyTest`). |
 
 A node of the valid history gets the proof from the frames of the fork's owners, or from the report that a node sends before it quarantines its stores. That report needs `admin`.
 

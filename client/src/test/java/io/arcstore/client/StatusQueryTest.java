@@ -11,6 +11,7 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.Router;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusQueryTest {
     private static final long HANDSHAKE_NANOS = Duration.ofMillis(4).toNanos();
@@ -38,6 +41,29 @@ class StatusQueryTest {
 
         assertThat(status).isDone();
         assertThat(status.join().nodes()).hasSize(400).allMatch(NodeReport::isReachable);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n1, test, true", "n1, , true", "n2, test, false", "n1, other, false"})
+    void memberIsUnreachableIfAnotherNodeOrClusterAnswersAtItsAddress(
+            String nodeId, @Nullable String clusterId, boolean isReachable) {
+        Member member = new Member("n1", "n1:7401", "z1", "m1", 1, false);
+        List<Long> callIds = new ArrayList<>();
+        Router scriptedRouter = new Router(
+                scheduler,
+                new SplittableRandom(1),
+                (address, targetId, callId, request) -> callIds.add(callId),
+                List.of());
+        scriptedRouter.adoptTopology(Topology.create(
+                InitialPlacement.create("test", ClusterSettings.DEFAULT.withReplicationFactor(1), List.of(member))));
+
+        CompletableFuture<NodeReport> report =
+                new StatusQuery(scriptedRouter, Duration.ofSeconds(1)).fetchReport(member);
+        scriptedRouter.onResponse(
+                callIds.get(0),
+                new Response.NodeStatus(nodeId, clusterId, 1, 0, List.of(), List.of(), null, 0, null, null));
+
+        assertThat(report).isCompletedWithValueMatching(actual -> actual.isReachable() == isReachable);
     }
 
     private void answerAfterHandshake(

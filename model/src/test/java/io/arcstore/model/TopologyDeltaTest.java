@@ -66,6 +66,23 @@ class TopologyDeltaTest {
                 .withMessageContaining("baseEpoch is 1");
     }
 
+    @Test
+    void topologyOfAnotherClusterIsNeitherNewerNorAFork() {
+        List<Epoch> history = createHistory(new Random(1));
+        Topology topology = history.get(1).topology();
+        Epoch later = history.get(2);
+        ClusterState recovered = later.cluster().withRecovery(new History.Recovery(2, 7, 1, 0, false));
+
+        for (String clusterId : List.of("cluster", "other")) {
+            Topology successor =
+                    Topology.create(new TopologyDelta(clusterId, 0, 3, later.cluster(), later.placements()));
+            TopologyDelta fork = new TopologyDelta(clusterId, 0, 3, recovered, later.placements());
+
+            assertThat(successor.isNewerThan(topology)).isEqualTo(clusterId.equals("cluster"));
+            assertThat(topology.divergesFrom(fork)).isEqualTo(clusterId.equals("cluster"));
+        }
+    }
+
     private static void assertContents(Topology actual, Epoch expected) {
         assertThat(actual.getCluster()).isEqualTo(expected.cluster());
         assertThat(actual.getPlacements()).containsExactlyInAnyOrderElementsOf(expected.placements());

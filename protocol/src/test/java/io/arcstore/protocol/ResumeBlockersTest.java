@@ -21,15 +21,20 @@ import org.junit.jupiter.api.Test;
 class ResumeBlockersTest {
     @Test
     void fullDiskIsNamedOnlyBesideABacklog() {
-        assertThat(findBlockersOfFullNode(0)).isEmpty();
-        assertThat(findBlockersOfFullNode(7))
+        assertThat(findBlockersOfFullNode("cluster", 0)).isEmpty();
+        assertThat(findBlockersOfFullNode("cluster", 7))
                 .singleElement()
                 .extracting(Blocker::reason)
                 .asString()
                 .contains("backlog of 7 records", "disk is full", "node replace");
     }
 
-    private static List<Blocker> findBlockersOfFullNode(long backlogRecords) {
+    @Test
+    void nodeOfAnotherClusterOnTheSameEpochIsABlocker() {
+        assertThat(findBlockersOfFullNode("other", 0)).hasSize(1);
+    }
+
+    private static List<Blocker> findBlockersOfFullNode(String clusterId, long backlogRecords) {
         List<Member> members = List.of(new Member("n1", "n1:7401", "z1", "n1", 1, false));
         ClusterState state = new ClusterState(1, ClusterSettings.DEFAULT, members, List.of(), List.of());
         List<Placement> rows = List.of(
@@ -38,7 +43,7 @@ class ResumeBlockersTest {
         Topology topology = Topology.create(new TopologyDelta("cluster", 0, 1, state, rows));
         DiskSpace space = new DiskSpace(0, 100, true, false, false);
         Response.NodeStatus status =
-                new Response.NodeStatus("n1", "cluster", 1, 0, List.of(), List.of(), null, 0, null, space);
+                new Response.NodeStatus("n1", clusterId, 1, 0, List.of(), List.of(), null, 0, null, space);
         return ResumeBlockers.findNodeBlockers(
                 topology, List.of(status), new Backlog(Map.of("n1", backlogRecords), false));
     }

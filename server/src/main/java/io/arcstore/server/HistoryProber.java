@@ -168,13 +168,13 @@ final class HistoryProber implements AutoCloseable {
     }
 
     /** A node of another cluster says nothing about the later history that its address may have had. */
-    private static boolean isAnswer(Response response, Topology stored) {
+    static boolean isAnswer(Response response, Topology stored) {
         return response instanceof Response.TopologyResult result
                 ? result.delta().clusterId().equals(stored.getClusterId())
                 : response instanceof Response.ErrorResponse error && error.code() == ErrorCode.NOT_OWNER;
     }
 
-    private static boolean continuesHistory(Response response, Topology rival) {
+    static boolean continuesHistory(Response response, Topology rival) {
         return response instanceof Response.TopologyResult(TopologyDelta whole)
                 && whole.clusterId().equals(rival.getClusterId())
                 && whole.epoch() >= rival.getEpoch()

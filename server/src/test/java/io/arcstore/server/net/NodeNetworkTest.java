@@ -37,6 +37,7 @@ import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.protocol.wire.ResponseFrame;
 import io.arcstore.routing.Operation;
 import io.arcstore.server.TestNode;
+import io.arcstore.server.security.NodeCredentials;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
@@ -166,6 +167,39 @@ class NodeNetworkTest {
                         Release.CURRENT.formatVersion(),
                         new Hello.Peer(TOKEN, "n2", address, "n1", false, 0, "other")))
                 .isEqualTo(new HelloReply.Refused(ErrorCode.UNAVAILABLE, "the node belongs to another cluster"));
+    }
+
+    @Test
+    void peerThatExpectsAnotherNodeIsRefused() throws IOException {
+        assertThat(exchangeHellos(new Hello.Peer(TOKEN, "n2", address, "n3", false, 0, null)))
+                .isEqualTo(
+                        new HelloReply.Refused(ErrorCode.INVALID_REQUEST, "the node at " + address + " is n1, not n3"));
+    }
+
+    /** UNAUTHENTICATED would end calls that the other owners can serve. */
+    @Test
+    void clientOfAnotherClusterIsRefusedAsUnavailableWhateverItsToken() throws IOException {
+        assertThat(exchangeHellos(new Hello.Client("other-token", null, 0, "other")))
+                .isEqualTo(new HelloReply.Refused(ErrorCode.UNAVAILABLE, "the node belongs to no cluster yet"));
+
+        initializeCluster();
+
+        for (String token : List.of(TOKEN, "other-token")) {
+            assertThat(exchangeHellos(new Hello.Client(token, null, 0, "other")))
+                    .isEqualTo(new HelloReply.Refused(ErrorCode.UNAVAILABLE, "the node belongs to another cluster"));
+        }
+    }
+
+    @Test
+    void announcementOfAnotherClusterWithTheSameRootTokenIsRefused() throws IOException {
+        initializeCluster();
+        NodeCredentials credentials = new NodeCredentials(List.of(TOKEN), null);
+        String ownSignature = credentials.signAddress(client.fetchTopology().getClusterId(), address);
+
+        assertThat(exchangeHellos(new Hello.Announcement(address, ownSignature)))
+                .isInstanceOf(HelloReply.Accepted.class);
+        assertThat(exchangeHellos(new Hello.Announcement(address, credentials.signAddress("other", address))))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
     }
 
     @Test
@@ -393,6 +427,10 @@ class NodeNetworkTest {
 
     private Hello createPeerHello(int requiredVersion) {
         return new Hello.Peer(TOKEN, "n2", address, "n1", false, requiredVersion, null);
+    }
+
+    private HelloReply exchangeHellos(Hello hello) throws IOException {
+        return exchangeHellos(openSocket(), Release.CURRENT.formatVersion(), hello);
     }
 
     private static HelloReply exchangeHellos(Socket socket, int version, Hello hello) throws IOException {
