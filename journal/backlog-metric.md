@@ -11,6 +11,6 @@ The alert now follows the sum, and fires when that does not decrease: writes to 
 Another tester found the metric at 1% of `status` during a rebuild on an empty disk: the leader counted only for nodes that were not owners yet.
 It now reports the reachable followers that need a snapshot, in one more optional field of the status, and counts the arc for each. A follower that only replays the log still counts as 1 per arc.
 
-Deletes of clients lower the backlog of a blocked arc, which silenced the alert. It now also fires when no node has received snapshot bytes for 30 minutes. `deploy/alerts-test.yml` tests the rule.
+Deletes of clients lower the backlog of a blocked arc, which silenced the alert. It now also fires when no node has received snapshot bytes for 30 minutes. `.ci/alerts-test.yml` tests the rule.
 
 **Tests.** `StatusTest.metricsAddUpToTheBacklogOfAMoveThatCopiesNothing`, `metricsAddUpToTheBacklogOfARebuildOnAnEmptyDisk` and `metricsShowARemovalThatCannotProceed`.

@@ -1,5 +1,5 @@
-# Tests of alerts.yml. .ci/run evaluates them with 'promtool test rules'.
-rule_files: [alerts.yml]
+# Tests of deploy/alerts.yml. .ci/run evaluates them with 'promtool test rules'.
+rule_files: [../deploy/alerts.yml]
 tests:
   - name: a constant backlog alerts although snapshots start over
     interval: 1m
