@@ -93,16 +93,14 @@ final class Recovery implements SharedLog.ReplayListener {
     }
 
     /**
-     * A replica that a listing omits is created later, so an earlier gap holds none of its records. The exception is the child of a
-     * parent with an unbounded loss, which may apply a split for the second time, also after a checkpoint has deleted the gap.
-     * Likewise, a replica whose creation is in no record may be the child of an old copy.
+     * A replica that a listing omits is created later, so an earlier gap holds none of its records. One whose creation is in a later
+     * gap may be the child of a listed old copy.
      */
     private void replayListing(List<ReplicaSummary> summaries) {
         summaries.forEach(summary -> getHistory(summary.descriptor().id()).replaySummary(summary));
         hasOldCopies =
                 summaries.stream().anyMatch(summary -> summary.hardState().isOldCopy());
-        hasLostRecords = summaries.stream()
-                .anyMatch(summary -> summary.hardState().lostEnd().equals(LogPosition.UNBOUNDED));
+        hasLostRecords = false;
     }
 
     private void replayEntries(ReplicaHistory history, LogSlice slice, long address) {
@@ -160,12 +158,23 @@ final class Recovery implements SharedLog.ReplayListener {
         return history;
     }
 
-    private Map<Long, RecoveredReplica> resolveReplicas() {
+    /**
+     * Without a gap after the last listing, a stored replica that is in no record was created after the last record. It may be a child,
+     * which inherits an unbounded loss and the mark of an old copy, but only from a parent that still has them at the end of the log.
+     */
+    private void startUnloggedHistories() {
+        hasOldCopies = (hasOldCopies && hasLostRecords)
+                || histories.values().stream().anyMatch(history -> history.log.isOldCopy());
+        hasLostRecords |= histories.values().stream().anyMatch(ReplicaHistory::hasUnboundedLoss);
         for (long arcId : storedPositions.keySet()) {
             if (!histories.containsKey(arcId)) {
                 getHistory(new ReplicaId(arcId, WalCodec.VERSION_2_GENERATION));
             }
         }
+    }
+
+    private Map<Long, RecoveredReplica> resolveReplicas() {
+        startUnloggedHistories();
         // A child has a higher arc id than its parent, so the parent is resolved first.
         Map<Long, RecoveredReplica> replicas = new LinkedHashMap<>();
         histories.forEach((arcId, history) -> replicas.put(arcId, resolveReplica(history, replicas)));

@@ -128,6 +128,10 @@ final class ReplicaHistory {
         hasMissedRecords = true;
     }
 
+    boolean hasUnboundedLoss() {
+        return recordedLostEnd.equals(LogPosition.UNBOUNDED);
+    }
+
     /** Returns the logged incarnation id, unless that incarnation has lost something. */
     long getIntactIncarnationId() {
         return isUnverified || expectedEnd.isAfter(log.getEnd()) ? NO_INCARNATION : incarnationId;

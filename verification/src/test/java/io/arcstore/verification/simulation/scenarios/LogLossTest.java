@@ -8,6 +8,8 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
+import io.arcstore.raft.LogPosition;
+import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.simulation.environment.DiskImage;
@@ -160,6 +162,37 @@ class LogLossTest extends Scenario {
                 .isFalse();
     }
 
+    /** The last listing of n2 shows its loss, and a later record ends it. The loss on n1 is then the only one. */
+    @Test
+    void childDoesNotInheritALossThatEndedAfterTheLastListing() {
+        restartAsOldCopyWithLoss("n2").release();
+        cluster.waitUntil(
+                "the end of the loss is durable on n2",
+                () -> inspector.isRecovered("n2") && !getDisk("n2").getLog().hasUnsyncedHardState());
+        getDisk("n2").setLogHung(true);
+        long childId = splitAndFlushStore("n2");
+
+        restartNodes(OWNERS, () -> loseLastLogRecord("n1"));
+        boolean isOldCopy = awaitReplicaLog("n2", childId).isOldCopy();
+
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+        assertThat(isOldCopy).isFalse();
+    }
+
+    @Test
+    void childWithoutARecordInheritsALossThatHasNotEnded() {
+        MessageHold appends = restartAsOldCopyWithLoss("n2");
+        getDisk("n2").setLogHung(true);
+        appends.release();
+        long childId = splitAndFlushStore("n2");
+
+        restartNodes(List.of("n2"));
+        RaftLog childLog = awaitReplicaLog("n2", childId);
+
+        assertThat(childLog.getLostEnd()).isEqualTo(LogPosition.UNBOUNDED);
+        assertThat(childLog.isOldCopy()).isTrue();
+    }
+
     /** The lost records include the creation of the child, and the store has the second child before the log does. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -209,6 +242,42 @@ class LogLossTest extends Scenario {
 
         assertThat(inspector.findReplica("n2", childId).getDurable().hasLostEntries())
                 .isTrue();
+    }
+
+    /** Writes the profile, and restarts {@code nodeId} behind its watermark. The returned hold delays its admission. */
+    private MessageHold restartAsOldCopyWithLoss(String nodeId) {
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        checker.awaitIdle();
+        cluster.getNode(nodeId).kill();
+        loseLastLogRecord(nodeId);
+        MessageHold appends = holdMessagesTo(nodeId, RaftMessage.Append.class);
+        cluster.getNode(nodeId).start();
+        cluster.runFor(200 * MILLISECOND);
+        RaftLog log = awaitReplicaLog(nodeId, ARC_ID);
+        assertThat(log.getLostEnd()).isEqualTo(LogPosition.UNBOUNDED);
+        assertThat(log.isOldCopy()).isTrue();
+        return appends;
+    }
+
+    /** Returns the id of a child that is durable in the store of {@code nodeId}, whose next crash drops all unsynced records. */
+    private long splitAndFlushStore(String nodeId) {
+        // Neither part of the split moves away.
+        holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
+                && envelope.message() instanceof PeerMessage.Consensus consensus
+                && consensus.arcId() >= ARC_ID);
+        long childId = splitBefore(PROFILE);
+        awaitReplicaLog(nodeId, childId);
+        // The store buffers its writes for a second.
+        cluster.runFor(2 * SECOND);
+        getDisk(nodeId).getStore().flush(() -> {});
+        cluster.runFor(200 * MILLISECOND);
+        getDisk(nodeId).dropAllUnsyncedWritesOnCrash();
+        return childId;
+    }
+
+    private RaftLog awaitReplicaLog(String nodeId, long arcId) {
+        cluster.waitUntil(nodeId + " has opened arc " + arcId, () -> inspector.findReplica(nodeId, arcId) != null);
+        return inspector.findReplica(nodeId, arcId).getDurable().getLog();
     }
 
     /** No listing follows that record, so the node knows no bound of its loss. */
