@@ -61,3 +61,14 @@ An independent tester ran a throttled move under a quota that `df` does not show
 **Fix.** It saves the readable entries, and logs the number of the others.
 
 **Test.** `ThrottledMoveTest.leaderPreparesASalvageAlthoughItsTemporaryFileIsDamaged`.
+
+## A rebuilt leader read a damaged temporary file
+
+**Found by** a review, and confirmed in the simulator. A snapshot replaced the state of a damaged leader, and a salvage or an override arrived before the next maintenance, within 100 ms.
+The node ended with `UnreadableEntryException`. Nothing was lost.
+
+**Cause.** Without a state machine, a salvage, an override and a checkpoint read the log from its base, which included the spilled entries.
+
+**Fix.** `RaftNode.discardState` drops the spilled entries, as the next maintenance did.
+
+**Test.** `SpilledEntriesTest`. The window is too short to aim at on real processes.

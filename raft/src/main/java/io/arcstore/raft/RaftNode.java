@@ -287,6 +287,9 @@ public final class RaftNode {
         hasState = false;
         stepDown();
         election.cancelRound();
+        // Without a state, every entry counts as unapplied and must be readable. Only the followers of a leader need
+        // spilled ones.
+        compactLog(log.getSpilledIndex(), true);
     }
 
     /** Reports a durable snapshot of the committed entry {@code index}, which the log does not hold. */
