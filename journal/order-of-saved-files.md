@@ -45,6 +45,23 @@ A salvage saves the later mutations of a deleted subtree. Distinct names also ke
 
 **Test.** `SavedFileOrderTest.setOfAnArcThatItsPeersRepairedIsMarked`.
 
+## A node that missed an override deleted the last copy
+
+**Found by** a review, and confirmed in the simulator and on real processes. Three logs had a gap, and only that of n3 still had a later put. The operator ran
+`recover --lost n3 --accept-log-loss`. When n3 returned, the others repaired it, and it deleted its pending files with that put.
+
+**Twins.** The same after `scrub --accept-loss` without a removed owner. And a salvage did not keep the pending files even of an owner that took part.
+
+**Cause.** A repair was taken as proof that the other owners have the writes.
+
+**Fix.** A repair keeps the files, with the suffix `-repaired`. Only the [rollback copies](rollback-deletes-retained-range.md) are still deleted. A salvage keeps the pending files of every owner that it asks to save.
+
+**Rejected.** Keeping them only after a known override. The topology records neither a salvage nor `--accept-log-loss` alone, and a replica that has moved away leaves no state to ask.
+
+**Cost.** After log damage beyond parity, an operator must delete the files, and until then they keep deleted text. In 1,000 seeds without such damage, no node had any.
+
+**Tests.** `PendingSavedFilesTest`. The planted bug `DROP_DISCONNECTED_WRITES` now skips the save, since no deletion is left to run early.
+
 ## The saver did not know a recent split
 
 **Found by** an independent tester. The steps deleted documents of an intact partition. A recursive delete within one partition was saved in `unordered-*`.

@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -92,23 +93,18 @@ public final class SavedDirectory implements SavedFiles {
     @Override
     public synchronized void keepPendingFiles(UnaryOperator<String> renamer) throws IOException {
         for (Path file : listPaths(pendingDirectory, SUFFIX)) {
-            String fileName = file.getFileName().toString();
-            String name = fileName.substring(0, fileName.length() - SUFFIX.length());
-            Files.move(file, directory.resolve(renamer.apply(name) + SUFFIX));
+            Files.move(file, directory.resolve(renamer.apply(getName(file)) + SUFFIX));
             DurableFiles.syncPath(directory);
         }
     }
 
     @Override
-    public synchronized void deletePendingFiles() throws IOException {
+    public synchronized void deletePendingFiles(Predicate<String> nameFilter) throws IOException {
         for (Path file : listPaths(pendingDirectory, SUFFIX)) {
-            Files.delete(file);
+            if (nameFilter.test(getName(file))) {
+                Files.delete(file);
+            }
         }
-    }
-
-    @Override
-    public synchronized void deletePendingFile(String name) throws IOException {
-        Files.deleteIfExists(pendingDirectory.resolve(name + SUFFIX));
     }
 
     @Override
@@ -121,6 +117,11 @@ public final class SavedDirectory implements SavedFiles {
             }
         }
         return files;
+    }
+
+    private static String getName(Path file) {
+        String fileName = file.getFileName().toString();
+        return fileName.substring(0, fileName.length() - SUFFIX.length());
     }
 
     private static List<Path> listPaths(Path parent, String suffix) throws IOException {

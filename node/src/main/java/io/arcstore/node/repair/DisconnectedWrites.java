@@ -28,13 +28,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Saves the readable entries that follow a gap in a damaged log. No replica can apply them, and the next checkpoint deletes them.
- * Their files are pending: an accepted log loss keeps them, and a recovery from the other owners deletes them.
+ * Their files are pending until an override or the repair of the replicas decides their names. They are never deleted: the owners that
+ * repair a replica may have accepted a loss without this node, and the files are then the last copy.
  *
  * <p>An override also saves the open transactions and the logs of the replicas without a state machine, because it may discard them.
  */
 final class DisconnectedWrites {
     private static final Logger LOGGER = LoggerFactory.getLogger(DisconnectedWrites.class);
     private static final int MAX_APPEND_BYTES = 1 << 20;
+    private static final String REPAIRED_SUFFIX = "-repaired";
 
     private final ReplicaRegistry replicas;
     private final SavedFiles files;
@@ -87,9 +89,16 @@ final class DisconnectedWrites {
                 && replicas.listDurableReplicas().stream().noneMatch(DurableReplica::hasLostEntries)) {
             mayHavePendingFiles = false;
             try {
-                files.deletePendingFiles();
+                files.deletePendingFiles(DocumentSaver::isDocumentFile);
+                files.keepPendingFiles(name -> {
+                    LOGGER.warn(
+                            "The log is repaired. The saved file {}{} stays until an operator deletes it.",
+                            name,
+                            REPAIRED_SUFFIX);
+                    return name + REPAIRED_SUFFIX;
+                });
             } catch (IOException failure) {
-                LOGGER.warn("Cannot delete the pending saved files.", failure);
+                LOGGER.warn("Cannot delete or keep the pending saved files.", failure);
             }
         }
     }
@@ -101,16 +110,13 @@ final class DisconnectedWrites {
         });
     }
 
-    /**
-     * Marks the files of a replica that the other owners have repaired. They can still be the last copy, if those owners have accepted
-     * a loss without this node.
-     */
+    /** Marks the files of a replica that the other owners have repaired. */
     private String getPermanentName(String pendingName) {
         boolean isRepaired = replicas.listDurableReplicas().stream()
                 .filter(replica -> !replica.hasLostEntries())
                 .map(replica -> replica.getId().arcId())
                 .anyMatch(arcId -> MutationSaver.isOwnLogFile(pendingName, arcId) && findMachine(arcId) != null);
-        return isRepaired ? pendingName + "-repaired" : pendingName;
+        return isRepaired ? pendingName + REPAIRED_SUFFIX : pendingName;
     }
 
     private void saveUnappliedWrites() throws IOException {

@@ -28,6 +28,7 @@ final class DocumentSaver {
     private static final Logger LOGGER = LoggerFactory.getLogger(DocumentSaver.class);
     private static final long LINE_OVERHEAD_BYTES = 32;
     private static final int MAX_APPEND_BYTES = 1 << 20;
+    private static final String DOCUMENT_FILE_PREFIX = "documents-arc";
 
     private final BufferedStore store;
     private final SavedFiles files;
@@ -79,7 +80,7 @@ final class DocumentSaver {
 
     void deletePendingCopy(RepairRequest.SaveIntervals request) {
         try {
-            files.deletePendingFile(getFileName(request));
+            files.deletePendingFiles(getFileName(request)::equals);
         } catch (IOException failure) {
             LOGGER.warn("Cannot delete the pending saved file {}.", getFileName(request), failure);
         }
@@ -109,8 +110,12 @@ final class DocumentSaver {
         store.computeOffLoop(() -> runFileTask(() -> new RepairResponse.SavedFileList(files.listFiles())), responder);
     }
 
+    static boolean isDocumentFile(String name) {
+        return name.startsWith(DOCUMENT_FILE_PREFIX);
+    }
+
     private static String getFileName(RepairRequest.SaveIntervals request) {
-        return "documents-arc" + request.arcId() + "-" + request.fileId();
+        return DOCUMENT_FILE_PREFIX + request.arcId() + "-" + request.fileId();
     }
 
     private static long estimateFileBytes(List<SavedFiles.Line> lines) {

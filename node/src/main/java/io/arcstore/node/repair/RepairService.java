@@ -109,7 +109,15 @@ public final class RepairService {
             case RepairRequest.CatchUpReplica catchUp ->
                 ReplicaCatchUp.onRequest(context, replicas.find(catchUp.arcId()), catchUp.outcomes(), responder);
             case RepairRequest.LogSalvage log -> salvageProposer.onRequest(log, responder);
-            case RepairRequest.SaveIntervals save -> saver.saveIntervals(save, responder);
+            case RepairRequest.SaveIntervals save -> {
+                // The writes after a gap in the log can be the last copy of these intervals.
+                Response keepResponse = disconnectedWrites.keepPendingFiles();
+                if (keepResponse instanceof Response.Done) {
+                    saver.saveIntervals(save, responder);
+                } else {
+                    responder.accept(keepResponse);
+                }
+            }
             case RepairRequest.SaveBatchParts save -> batchParts.onRequest(save, responder);
             case RepairRequest.PrepareReplay prepare -> {
                 UnappliedLogReader reader = new UnappliedLogReader(

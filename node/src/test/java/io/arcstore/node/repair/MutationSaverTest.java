@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,12 +109,7 @@ class MutationSaverTest {
         }
 
         @Override
-        public void deletePendingFiles() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void deletePendingFile(String name) {
+        public void deletePendingFiles(Predicate<String> nameFilter) {
             throw new UnsupportedOperationException();
         }
 

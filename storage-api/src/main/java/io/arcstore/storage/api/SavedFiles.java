@@ -4,6 +4,7 @@ import io.arcstore.model.Position;
 import io.arcstore.model.SavedFile;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** The files in which a node saves what an operator's override drops. Its methods block, and any thread may call them. */
@@ -36,10 +37,8 @@ public interface SavedFiles {
     /** Makes the pending files permanent, each under the name that {@code renamer} returns for its pending name. */
     void keepPendingFiles(UnaryOperator<String> renamer) throws IOException;
 
-    void deletePendingFiles() throws IOException;
-
-    /** Deletes the file {@code name} if it is pending. */
-    void deletePendingFile(String name) throws IOException;
+    /** Deletes the pending files whose names match {@code nameFilter}. */
+    void deletePendingFiles(Predicate<String> nameFilter) throws IOException;
 
     /** Returns the permanent files. */
     List<SavedFile> listFiles() throws IOException;

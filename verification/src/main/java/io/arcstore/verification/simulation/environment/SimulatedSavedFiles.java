@@ -49,13 +49,8 @@ public final class SimulatedSavedFiles implements SavedFiles {
     }
 
     @Override
-    public void deletePendingFiles() {
-        pendingFiles.clear();
-    }
-
-    @Override
-    public void deletePendingFile(String name) {
-        pendingFiles.remove(name);
+    public void deletePendingFiles(Predicate<String> nameFilter) {
+        pendingFiles.keySet().removeIf(nameFilter);
     }
 
     @Override

@@ -121,7 +121,8 @@ enum PlantedBug implements Runnable {
                 List.of(replaceCalls("node.repair.OwnerCalls", "findMember", ConstantDescs.NULL));
             case SALVAGE_WITHOUT_FREEZING -> List.of(replaceCalls("node.repair.RepairService", "storeFrozen", 0));
             case SALVAGE_WITHOUT_SAVING -> List.of(replaceCalls("node.repair.DocumentSaver", "appendLines", 0));
-            case DROP_DISCONNECTED_WRITES -> List.of(replaceCalls("node.repair.DisconnectedWrites", "noneMatch", 1));
+            case DROP_DISCONNECTED_WRITES ->
+                List.of(replaceCalls("node.repair.DisconnectedWrites", "saveEarlierMutations", 0));
             case REEVALUATE_DECIDED_WRITE ->
                 List.of(redirectCalls("node.state.WorkingSet", "evaluateDecidedWrites", "evaluateWrites"));
             case ACKNOWLEDGE_UNLOGGED_OUTCOME ->

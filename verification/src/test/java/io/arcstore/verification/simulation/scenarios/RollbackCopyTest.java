@@ -152,7 +152,7 @@ class RollbackCopyTest extends OutcomeScenario {
         cluster.runFor(10 * SECOND);
         restartThirdOwnerAfterFlush();
         convertRetainedRangesToRelease030("n3");
-        cluster.getNode("n3").getSavedFiles().deletePendingFiles();
+        cluster.getNode("n3").getSavedFiles().deletePendingFiles(_ -> true);
         enableUntilHealed(cluster.getNode("n3").getSavedFiles()::setFailing);
         restartThirdOwnerAfterFlush();
     }
