@@ -9,15 +9,11 @@ import io.arcstore.model.planner.ArcLimit;
 import io.arcstore.model.planner.MemberValidator;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,19 +28,18 @@ final class AdminEdits {
     private static final long MIN_MIGRATION_BYTES_PER_SECOND = 1024;
     private static final long MIN_ARC_BYTES = 1024;
     private static final long MIN_REBUILD_DELAY_MILLIS = 1000;
-    private static final String ZONE_REFUSAL_ADVICE =
-            "; add a node to the zone first, or, to remove a whole zone, stop its"
-                    + " nodes and repeat the command once the rebuild delay has passed and their replicas are rebuilt";
 
     private AdminEdits() {}
 
-    static void changeMembers(TopologyDraft draft, ControllerRequest.MemberChange change) {
+    static void changeMembers(
+            TopologyDraft draft, ControllerRequest.MemberChange change, Supplier<Set<String>> failedNodeIds) {
         Topology topology = draft.getBase();
         List<Member> members = new ArrayList<>(topology.getCluster().members());
         switch (change) {
             case ControllerRequest.AddNodes add -> addNodes(topology, members, add);
-            case ControllerRequest.RemoveNodes remove -> removeNodes(topology, members, remove.nodeIds());
-            case ControllerRequest.ReplaceNode replace -> replaceNode(topology, members, replace);
+            case ControllerRequest.RemoveNodes remove ->
+                removeNodes(topology, members, remove.nodeIds(), failedNodeIds.get());
+            case ControllerRequest.ReplaceNode replace -> replaceNode(topology, members, replace, failedNodeIds.get());
             case ControllerRequest.SetWeight set -> setWeight(topology, members, set.nodeId(), set.weight());
         }
         draft.setMembers(members);
@@ -114,20 +109,12 @@ final class AdminEdits {
         }
     }
 
-    private static void removeNodes(Topology topology, List<Member> members, List<String> nodeIds) {
+    private static void removeNodes(
+            Topology topology, List<Member> members, List<String> nodeIds, Set<String> failedNodeIds) {
         if (nodeIds.isEmpty()) {
             throw createRefusal("nodeIds is empty; expected at least one node to remove");
         }
         int replicationFactor = topology.getSettings().replicationFactor();
-        // Only a separation that the members allow and that some arc has must be kept.
-        List<Collection<Long>> distributions = listZoneDistributions(topology);
-        long possibleZoneCount = Math.min(replicationFactor, countStayingZones(members));
-        long requiredZoneCount = Math.min(
-                possibleZoneCount,
-                distributions.stream().mapToInt(Collection::size).max().orElseThrow());
-        long allowedReplicasPerZone = Math.max(
-                countReplicasPerZone(members, replicationFactor),
-                distributions.stream().mapToLong(Collections::max).min().orElseThrow());
         for (String nodeId : nodeIds) {
             if (!isRemoved(topology, nodeId)) {
                 Member member = topology.getMember(nodeId);
@@ -140,64 +127,16 @@ final class AdminEdits {
             throw createRefusal(prefix + "nodes: " + nodeCount + " for a replication factor of " + replicationFactor
                     + "; add a node first");
         }
-        // If the arcs span fewer zones than the members, the unused zones have failed and can replace no other.
-        long zoneCount = countStayingZones(
-                requiredZoneCount < possibleZoneCount ? filterByUsedZones(topology, members) : members);
-        if (zoneCount < requiredZoneCount) {
-            throw createRefusal(prefix + "zones: " + zoneCount + " where an arc now spans " + requiredZoneCount
-                    + ZONE_REFUSAL_ADVICE);
-        }
-        int replicasPerZone = countReplicasPerZone(members, replicationFactor);
-        if (replicasPerZone > allowedReplicasPerZone) {
-            throw createRefusal(prefix + "nodes in a zone: another would hold " + replicasPerZone
-                    + " replicas of each arc instead of " + allowedReplicasPerZone + ZONE_REFUSAL_ADVICE);
-        }
+        ZoneSeparation.validateRemoval(
+                topology.getCluster().members(), members, failedNodeIds, replicationFactor, prefix);
     }
 
-    private static List<Member> filterByUsedZones(Topology topology, List<Member> members) {
-        Set<String> involvedIds = topology.getPlacements().stream()
-                .flatMap(row -> row.getInvolvedNodes().stream())
-                .collect(Collectors.toSet());
-        Set<String> usedZones = members.stream()
-                .filter(member -> involvedIds.contains(member.id()))
-                .map(Member::zone)
-                .collect(Collectors.toSet());
-        return members.stream()
-                .filter(member -> usedZones.contains(member.zone()))
-                .toList();
-    }
-
-    /** Returns the number of replicas in each zone, for each distinct list of current or target owners. */
-    private static List<Collection<Long>> listZoneDistributions(Topology topology) {
-        return topology.getPlacements().stream()
-                .flatMap(row -> Stream.of(row.arc().owners(), row.getTargetOwners()))
-                .distinct()
-                .map(owners -> countByZone(owners.stream().map(topology::getMember)))
-                .toList();
-    }
-
-    private static Collection<Long> countByZone(Stream<Member> members) {
-        return members.collect(Collectors.groupingBy(Member::zone, Collectors.counting()))
-                .values();
-    }
-
-    /** Returns how many replicas of an arc its fullest zone holds if they are spread as evenly as the staying members allow. */
-    private static int countReplicasPerZone(List<Member> members, int replicationFactor) {
-        Collection<Long> zoneSizes = countByZone(members.stream().filter(member -> !member.isLeaving()));
-        return IntStream.range(1, replicationFactor)
-                .filter(limit -> zoneSizes.stream()
-                                .mapToLong(size -> Math.min(size, limit))
-                                .sum()
-                        >= replicationFactor)
-                .findFirst()
-                .orElse(replicationFactor);
-    }
-
-    private static void replaceNode(Topology topology, List<Member> members, ControllerRequest.ReplaceNode replace) {
+    private static void replaceNode(
+            Topology topology, List<Member> members, ControllerRequest.ReplaceNode replace, Set<String> failedNodeIds) {
         if (replace.oldNodeId().equals(replace.newNodeId())) {
             throw createRefusal("node " + replace.oldNodeId() + " cannot replace itself");
         }
-        removeNodes(topology, members, List.of(replace.oldNodeId()));
+        removeNodes(topology, members, List.of(replace.oldNodeId()), failedNodeIds);
         Member replacement = topology.getMember(replace.newNodeId());
         Member replaced = topology.findMember(replace.oldNodeId());
         setWeight(topology, members, replacement.id(), replaced == null ? replacement.weight() : replaced.weight());
@@ -219,14 +158,6 @@ final class AdminEdits {
 
     private static long countStayingNodes(List<Member> members) {
         return members.stream().filter(member -> !member.isLeaving()).count();
-    }
-
-    private static long countStayingZones(List<Member> members) {
-        return members.stream()
-                .filter(member -> !member.isLeaving())
-                .map(Member::zone)
-                .distinct()
-                .count();
     }
 
     private static boolean isRemoved(Topology topology, String nodeId) {

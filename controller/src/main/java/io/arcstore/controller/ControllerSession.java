@@ -40,7 +40,7 @@ final class ControllerSession {
         drainProtocol = new DrainProtocol(host, writer, reports, statusRelay);
         rebalancer = new Rebalancer(host, reports);
         splitOperations = new SplitPlacementOperations(host, reports);
-        previews = new PlanPreviews(host, writer, reports);
+        previews = new PlanPreviews(host, writer, reports, rebalancer);
         cleanup = new MemberCleanup(reports);
         lastTickNanos = host.getScheduler().getNanos();
         lastFenceCheckNanos = lastTickNanos;
@@ -123,7 +123,7 @@ final class ControllerSession {
     }
 
     private void changeMembers(TopologyDraft draft, ControllerRequest.ChangeMembers request) {
-        AdminEdits.changeMembers(draft, request.change());
+        AdminEdits.changeMembers(draft, request.change(), rebalancer::findFailedNodeIds);
         boolean hasEffect = !draft.isEmpty();
         fenceEdit(draft, request.epoch());
         if (hasEffect) {

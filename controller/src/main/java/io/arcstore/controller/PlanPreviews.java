@@ -29,12 +29,14 @@ final class PlanPreviews {
     private final ControllerHost host;
     private final TopologyWriter writer;
     private final ReportTable reports;
+    private final Rebalancer rebalancer;
     private int activeCount;
 
-    PlanPreviews(ControllerHost host, TopologyWriter writer, ReportTable reports) {
+    PlanPreviews(ControllerHost host, TopologyWriter writer, ReportTable reports, Rebalancer rebalancer) {
         this.host = host;
         this.writer = writer;
         this.reports = reports;
+        this.rebalancer = rebalancer;
     }
 
     void previewChange(MemberChange change, Consumer<Response> responder) {
@@ -53,7 +55,8 @@ final class PlanPreviews {
     private void planWhenReported(MemberChange change, Consumer<Response> responder) {
         TopologyDraft draft;
         try {
-            draft = writer.createDraft(edited -> AdminEdits.changeMembers(edited, change));
+            draft = writer.createDraft(
+                    edited -> AdminEdits.changeMembers(edited, change, rebalancer::findFailedNodeIds));
         } catch (ArcstoreException errorResponse) {
             responder.accept(TopologyWriter.toRefusal(errorResponse));
             return;

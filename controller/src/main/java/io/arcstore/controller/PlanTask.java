@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +35,13 @@ final class PlanTask {
         this.topology = topology;
         this.arcEntries = reports.copyArcEntries();
         this.replacements = List.copyOf(replacements);
-        long rebuildDelayNanos =
-                TimeUnit.MILLISECONDS.toNanos(topology.getSettings().rebuildDelayMillis());
         for (Member member : topology.getCluster().members()) {
             NodeReport report = reports.findReport(member.id());
             if (report != null && report.diskSpace() != null) {
                 long byteCount = report.diskSpace().capacityBytes();
                 capacityBytes.put(member.id(), byteCount & (-Long.highestOneBit(byteCount) >> CAPACITY_PRECISION_BITS));
             }
-            if (reports.isDown(member.id(), rebuildDelayNanos)) {
+            if (reports.isFailed(member.id(), topology)) {
                 failedNodeIds.add(member.id());
             } else if (reports.isDown(member.id(), 0)) {
                 unreachableNodeIds.add(member.id());

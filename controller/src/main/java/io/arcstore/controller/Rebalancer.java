@@ -7,11 +7,11 @@ import io.arcstore.model.planner.HashRanges;
 import io.arcstore.model.planner.Plan;
 import io.arcstore.protocol.ControllerRequest;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +44,8 @@ final class Rebalancer {
     /** Only a preference, which a failover may lose: without it the emptiest nodes receive the replicas. */
     private final List<ControllerRequest.ReplaceNode> replacements = new ArrayList<>();
 
-    /** The members that have owned no arc at some time since the rebalancing began, or since the last failover. */
-    private final Set<String> joiningNodeIds = new HashSet<>();
+    /** Stands in for {@link ClusterState#joiningNodeIds} until the upgrade is finalized. A failover loses it. */
+    private final Set<String> unrecordedJoiningNodeIds = new HashSet<>();
 
     private @Nullable PlannedPlacementOperations operations;
     private PlanTask.@Nullable Result lastResult;
@@ -71,13 +71,35 @@ final class Rebalancer {
             replacements.removeIf(earlier -> earlier.oldNodeId().equals(replacement.oldNodeId())
                     || host.getTopology().findMember(earlier.oldNodeId()) == null);
             replacements.add(replacement);
+        } else if (change instanceof ControllerRequest.AddNodes add
+                && !host.getTopology().getCluster().canRecordJoiningNodes()) {
+            add.members().forEach(member -> unrecordedJoiningNodeIds.add(member.id()));
         }
+    }
+
+    /**
+     * Returns the members that have been down for the rebuild delay, and the silent ones that no arc involves, since a
+     * failover restarts that delay. A joining member has time to send its first report.
+     */
+    Set<String> findFailedNodeIds() {
+        Topology topology = host.getTopology();
+        Set<String> nodeIds = topology.getCluster().members().stream()
+                .map(Member::id)
+                .filter(nodeId ->
+                        isJoining(topology, nodeId) ? reports.isDown(nodeId, 0) : !reports.isReachable(nodeId))
+                .collect(Collectors.toCollection(HashSet::new));
+        topology.getPlacements().stream()
+                .flatMap(row -> row.getInvolvedNodes().stream())
+                .filter(nodeId -> !reports.isFailed(nodeId, topology))
+                .forEach(nodeIds::remove);
+        return nodeIds;
     }
 
     /** Adds the next placement operations of the current plan to {@code draft}, or starts the next plan when it is due. */
     void addOperations(TopologyDraft draft) {
         if (draft.getBase().getCluster().updatedEpoch() == completedClusterEpoch) {
             draft.setRebalancing(false);
+            unrecordedJoiningNodeIds.clear();
         }
         if (operations != null) {
             operations = operations.addTo(draft) ? null : operations;
@@ -105,7 +127,6 @@ final class Rebalancer {
         long nowNanos = getNanos();
         Plan plan = result.plan();
         ClusterState cluster = result.topology().getCluster();
-        updateJoiningNodes(result.topology());
         if (plan.moves().isEmpty()) {
             lastBalancedNanos = nowNanos;
         }
@@ -125,26 +146,15 @@ final class Rebalancer {
         if (plan.moves().isEmpty()
                 && plan.splits().isEmpty()
                 && !result.hasPendingOperations()
-                && Collections.disjoint(joiningNodeIds, result.input().avoidedNodeIds())
+                && result.input().avoidedNodeIds().stream().noneMatch(nodeId -> isJoining(result.topology(), nodeId))
                 && reports.isEveryMemberKnown(MemberCleanup.MOVE_TARGET_TIMEOUT_NANOS)) {
             completedClusterEpoch = cluster.updatedEpoch();
         }
     }
 
-    private void updateJoiningNodes(Topology topology) {
-        if (!topology.getCluster().isRebalancing()) {
-            joiningNodeIds.clear();
-            return;
-        }
-        Set<String> ownerIds = new HashSet<>();
-        topology.getPlacements().forEach(row -> ownerIds.addAll(row.arc().owners()));
-        for (Member member : topology.getCluster().members()) {
-            if (member.isLeaving()) {
-                joiningNodeIds.remove(member.id());
-            } else if (!ownerIds.contains(member.id())) {
-                joiningNodeIds.add(member.id());
-            }
-        }
+    private boolean isJoining(Topology topology, String nodeId) {
+        return (topology.getCluster().joiningNodeIds().contains(nodeId) || unrecordedJoiningNodeIds.contains(nodeId))
+                && !topology.getMember(nodeId).isLeaving();
     }
 
     /** A partition that has not moved since its split shares its nodes with its siblings, and grows while it waits. */

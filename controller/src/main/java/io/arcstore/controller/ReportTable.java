@@ -137,6 +137,12 @@ final class ReportTable {
         return getSilenceNanos(nodeId) > Math.max(minSilenceNanos, StatusReporter.getMaxReportAgeNanos(host));
     }
 
+    /** Returns whether a member has been down for the rebuild delay of {@code topology}. */
+    boolean isFailed(String nodeId, Topology topology) {
+        return isDown(
+                nodeId, TimeUnit.MILLISECONDS.toNanos(topology.getSettings().rebuildDelayMillis()));
+    }
+
     /** Returns whether every member has either reported or been down for {@code minSilenceNanos}. */
     boolean isEveryMemberKnown(long minSilenceNanos) {
         return host.getTopology().getCluster().members().stream()

@@ -39,6 +39,7 @@ final class TopologyDraft {
     private List<String> removedAddresses;
     private final Set<String> drainedNodeIds;
     private boolean isRebalancing;
+    private List<String> joiningNodeIds;
     private List<AccessToken> tokens;
     private @Nullable ClusterVersion version;
     private long nextArcId;
@@ -54,6 +55,7 @@ final class TopologyDraft {
         removedAddresses = cluster.removedAddresses();
         drainedNodeIds = new LinkedHashSet<>(cluster.drainedNodeIds());
         isRebalancing = cluster.isRebalancing();
+        joiningNodeIds = cluster.joiningNodeIds();
         tokens = cluster.tokens();
         version = cluster.version();
     }
@@ -121,6 +123,13 @@ final class TopologyDraft {
     /** Replaces the members, which leaves a backlog until the planner has dealt with the difference. */
     void setMembers(List<Member> newMembers) {
         isRebalancing |= !newMembers.equals(members);
+        if (base.getCluster().canRecordJoiningNodes()) {
+            joiningNodeIds = newMembers.stream()
+                    .filter(member -> !member.isLeaving())
+                    .map(Member::id)
+                    .filter(nodeId -> joiningNodeIds.contains(nodeId) || base.findMember(nodeId) == null)
+                    .toList();
+        }
         members = List.copyOf(newMembers);
     }
 
@@ -137,6 +146,9 @@ final class TopologyDraft {
 
     void setRebalancing(boolean newIsRebalancing) {
         isRebalancing = newIsRebalancing;
+        if (!isRebalancing) {
+            joiningNodeIds = List.of();
+        }
     }
 
     void banMember(String nodeId) {
@@ -285,7 +297,8 @@ final class TopologyDraft {
                 tokens,
                 version,
                 base.getCluster().recoveries(),
-                removedAddresses);
+                removedAddresses,
+                joiningNodeIds);
     }
 
     private static List<String> joinDistinct(List<String> first, List<String> second) {

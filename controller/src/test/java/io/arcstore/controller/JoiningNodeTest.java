@@ -3,8 +3,11 @@ package io.arcstore.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.model.ClusterVersion;
+import io.arcstore.model.Topology;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.wire.FormatVersions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +49,6 @@ class JoiningNodeTest {
     }
 
     @Test
-    @ExpectedFailure("backlog after the failover")
     void growthWaitsAcrossAFailoverForAJoiningNodeThatOwnsOneArc() {
         cluster.arcs.values().forEach(arc -> arc.isStalled = true);
         cluster.addNode("n7");
@@ -69,7 +71,6 @@ class JoiningNodeTest {
     }
 
     @Test
-    @ExpectedFailure("backlog after the removal")
     void removalCompletesBesideARebuiltMemberAfterAFailover() {
         cluster.call(new ControllerRequest.ChangeSettings(null, null, 300_000L));
         cluster.downNodes.add("n6");
@@ -82,6 +83,44 @@ class JoiningNodeTest {
         cluster.runForSeconds(60);
 
         assertThat(cluster.getBacklogRecords()).as("backlog after the removal").isZero();
+    }
+
+    @Test
+    void growthBeforeTheFinalizationWaitsForAJoiningNodeWithoutRecordingIt() {
+        Topology initial = cluster.getTopology();
+        cluster.history.set(
+                0,
+                Topology.create(new TopologyDelta(
+                        initial.getClusterId(),
+                        0,
+                        initial.getEpoch(),
+                        initial.getCluster().withVersion(ClusterVersion.INITIAL),
+                        List.copyOf(initial.getPlacements()))));
+        cluster.downNodes.add("n7");
+        cluster.addNode("n7");
+        cluster.runForSeconds(40);
+
+        assertThat(cluster.getBacklogRecords()).isPositive();
+        assertThat(cluster.history)
+                .allMatch(topology ->
+                        FormatVersions.isSupported(topology.getCluster(), ClusterVersion.INITIAL.enabled()));
+
+        cluster.downNodes.clear();
+        cluster.runUntilBacklogIsZero();
+
+        assertThat(cluster.getStoredBytes("n7")).isPositive();
+    }
+
+    @Test
+    void nodeOfACompletedGrowthDoesNotDelayTheNextOne() {
+        cluster.addNode("n7");
+        cluster.runUntilBacklogIsZero();
+        cluster.downNodes.add("n7");
+
+        cluster.addNode("n8");
+        cluster.runUntilBacklogIsZero();
+
+        assertThat(cluster.getStoredBytes("n8")).isPositive();
     }
 
     @Test

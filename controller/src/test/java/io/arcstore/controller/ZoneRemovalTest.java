@@ -2,7 +2,6 @@ package io.arcstore.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerRequest.AddNodes;
 import io.arcstore.protocol.ControllerRequest.RemoveNodes;
@@ -58,7 +57,6 @@ class ZoneRemovalTest {
     }
 
     @Test
-    @ExpectedFailure("the removal of a live zone")
     void failedFourthZoneDoesNotPermitTheRemovalOfALiveOne() {
         FakeCluster zoned = new FakeCluster(4, 4);
         zoned.addNode("n5");
@@ -74,7 +72,6 @@ class ZoneRemovalTest {
     }
 
     @Test
-    @ExpectedFailure("the removal of the former zone")
     void zoneCanBeRemovedJustAfterItsReplacementsHaveJoined() {
         FakeCluster zoned = new FakeCluster(3, 1);
         zoned.changeMembers(new AddNodes(
@@ -100,5 +97,66 @@ class ZoneRemovalTest {
                 .isInstanceOfSatisfying(
                         Response.ErrorResponse.class,
                         error -> assertThat(error.message()).contains("too few zones"));
+    }
+
+    @Test
+    void failedZoneDoesNotPermitAMajorityOfFiveReplicasInALiveOne() {
+        FakeCluster zoned = new FakeCluster(7, 3);
+        zoned.changeMembers(new AddNodes(null, List.of(FakeCluster.createMember("n8", "failed"))));
+        zoned.call(new ControllerRequest.ChangeSettings(null, null, 60_000L, 5));
+        zoned.changeMembers(new RemoveNodes(List.of("n6")));
+        zoned.runUntilBacklogIsZero();
+        failNode(zoned, "n8");
+
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n5"))))
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.message()).contains("3 replicas of each arc instead of 2"));
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n8")))).isNotInstanceOf(Response.ErrorResponse.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void rebuiltZoneStillCountsAsFailedAfterAFailover(int delaySeconds) {
+        FakeCluster zoned = new FakeCluster(4, 4);
+        zoned.addNode("n5");
+        zoned.call(new ControllerRequest.ChangeSettings(null, null, 60_000L));
+        zoned.runUntilBacklogIsZero();
+        failNode(zoned, "n4");
+        zoned.failOver();
+        zoned.runForSeconds(delaySeconds);
+
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n3"))))
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.message()).contains("too few zones"));
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n4")))).isNotInstanceOf(Response.ErrorResponse.class);
+    }
+
+    @Test
+    void failedNodeThatALeavingZoneWaitsForBlocksOnlyItsOwnRemoval() {
+        FakeCluster zoned = new FakeCluster(4, 4);
+        zoned.addNode("n5");
+        zoned.call(new ControllerRequest.ChangeSettings(null, null, 60_000L));
+        zoned.runUntilBacklogIsZero();
+        zoned.downNodes.add("n4");
+        zoned.runForSeconds(10);
+        RemoveNodes removal = new RemoveNodes(List.of("n3"));
+        assertThat(zoned.changeMembers(removal)).isNotInstanceOf(Response.ErrorResponse.class);
+        failNode(zoned, "n4");
+
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n4"))))
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.message()).contains("too few zones"));
+        assertThat(zoned.changeMembers(removal)).isNotInstanceOf(Response.ErrorResponse.class);
+        assertThat(zoned.changeMembers(new RemoveNodes(List.of("n5")))).isNotInstanceOf(Response.ErrorResponse.class);
+    }
+
+    /** Stops a node, and waits until its replicas are rebuilt. */
+    private static void failNode(FakeCluster cluster, String nodeId) {
+        cluster.downNodes.add(nodeId);
+        cluster.runUntil(() -> cluster.getTopology().getPlacements().stream()
+                .noneMatch(row -> row.getInvolvedNodes().contains(nodeId)));
     }
 }

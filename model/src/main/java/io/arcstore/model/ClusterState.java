@@ -1,6 +1,7 @@
 package io.arcstore.model;
 
 import io.arcstore.model.format.OptionalField;
+import io.arcstore.model.format.Since;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainedNodeIds the nodes named by the drain in force; empty when the cluster is not draining
  * @param isRebalancing set by a change of the members, until the planner finds nothing left to move
  * @param removedAddresses the address of each removed member, except for those that release 0.1.0 removed
+ * @param joiningNodeIds the staying members that have joined since {@code isRebalancing} was set
  */
 public record ClusterState(
         long updatedEpoch,
@@ -26,7 +28,12 @@ public record ClusterState(
         List<AccessToken> tokens,
         @OptionalField(1) @Nullable ClusterVersion version,
         @OptionalField(11) List<History.Recovery> recoveries,
-        @OptionalField(12) List<String> removedAddresses) {
+        @OptionalField(12) List<String> removedAddresses,
+
+        @OptionalField(13) @Since(ClusterState.JOINING_NODES_VERSION)
+        List<String> joiningNodeIds) {
+    private static final int JOINING_NODES_VERSION = 6;
+
     /** Creates the state of a new cluster. */
     public ClusterState(
             long updatedEpoch,
@@ -44,11 +51,17 @@ public record ClusterState(
                 List.of(),
                 ClusterVersion.of(Release.CURRENT),
                 List.of(),
+                List.of(),
                 List.of());
     }
 
     public ClusterVersion getVersion() {
         return version == null ? ClusterVersion.INITIAL : version;
+    }
+
+    /** Returns whether the enabled format version has {@link #joiningNodeIds}. */
+    public boolean canRecordJoiningNodes() {
+        return getVersion().enabled() >= JOINING_NODES_VERSION;
     }
 
     public ClusterState withVersion(ClusterVersion newVersion) {
@@ -62,7 +75,8 @@ public record ClusterState(
                 tokens,
                 newVersion,
                 recoveries,
-                removedAddresses);
+                removedAddresses,
+                joiningNodeIds);
     }
 
     /** Returns the last recovery that an operator has forced, or null. */
@@ -87,7 +101,8 @@ public record ClusterState(
                 tokens,
                 version,
                 Stream.concat(recoveries.stream(), Stream.of(recovery)).toList(),
-                removedAddresses);
+                removedAddresses,
+                joiningNodeIds);
     }
 
     /** Returns the addresses of the removed members by their ids, except for those that a member has taken over. */
@@ -123,6 +138,7 @@ public record ClusterState(
                 visibleTokens,
                 version,
                 recoveries,
-                removedAddresses);
+                removedAddresses,
+                joiningNodeIds);
     }
 }

@@ -134,6 +134,7 @@ class HistoryReportTest {
                 current.getCluster().tokens(),
                 new ClusterVersion(5, 5),
                 List.of(),
+                List.of(),
                 List.of());
         Topology topology = Topology.create(
                 new TopologyDelta(clusterId, 0, current.getEpoch(), cluster, List.copyOf(current.getPlacements())));

@@ -60,6 +60,7 @@ class BearerAuthenticatorTest {
                 List.of(),
                 null,
                 recoveries,
+                List.of(),
                 List.of());
         return Topology.create(new TopologyDelta("cluster", 0, epoch, cluster, List.of()));
     }

@@ -93,7 +93,8 @@ abstract class OutcomeScenario extends Scenario {
                 finalized.tokens(),
                 version,
                 finalized.recoveries(),
-                finalized.removedAddresses());
+                finalized.removedAddresses(),
+                List.of());
         putMetadataOnOwners(
                 MetadataKind.TOPOLOGY.createKey(0, 0),
                 Codec.of(TopologyDelta.class)
