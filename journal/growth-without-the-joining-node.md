@@ -4,16 +4,16 @@
 
 **Cause.** The moves to the silent node were cancelled, the next plan avoided it and was empty, and an empty plan ended the rebalancing. A drain allows no balancing after that.
 
-**Fix.** `Rebalancer` remembers the members that have owned no arc since the rebalancing began. It does not end the rebalancing while a plan avoids one of them. Removing that member ends the wait, and so does the rebuild delay.
-Waiting for every unreachable member was rejected: no change of the members would complete beside a node that is down.
+**Fix.** `ClusterState.joiningNodeIds` lists the members that have joined since the rebalancing began. `Rebalancer` does not end the rebalancing while a plan avoids one of them. Removing that member ends the wait, and so does the rebuild delay.
 
-**Cost.** A member that is down and owns no arc delays the end of any change of the members, by at most the rebuild delay.
+**Cost.** A joining member that is down delays the end of any change of the members, by at most the rebuild delay after the last failover. The field needs format version 6.
+Until an upgrade is finalized, only the leader of the controller remembers the joins, and after a failover a growth can end early, as in 0.3.0.
 
-**Open.** The set is not in the topology. A new leader of the controller takes a joining node that already owns an arc for an older member, and ends the rebalancing if that node is down. The node gets the rest of its share once it is back and no drain is in force.
+**Tests.** `JoiningNodeTest`. `MembershipTest.movesToANodeThatDiesAreSuperseded` had waited for a backlog of zero beside the empty node; it now waits for the end of the moves.
 
-**Tests.** `JoiningNodeTest`; the open case is an expected failure. `MembershipTest.movesToANodeThatDiesAreSuperseded` had waited for a backlog of zero beside the empty node; it now waits for the end of the moves.
+## Failed attempts
 
-## Open: a rebuilt member counts as joining
+Waiting for every unreachable member: no change of the members would complete beside a node that is down.
 
-An independent tester removed a node after a rolling restart, beside a member that had died and been rebuilt long before. Everything moved, but the command exited with 1, since the backlog stayed at 1. Release 0.3.0 exited with 0.
-`Rebalancer` takes every down member without arcs for a joining one, and a failover restarts the rebuild delay. The expected failure is `JoiningNodeTest.removalCompletesBesideARebuiltMemberAfterAFailover`.
+The first fix took the members without arcs for the joining ones, which was wrong in both directions after a failover. A joining node that already owned an arc counted as an older member, so `cluster wait` and `resume` succeeded early.
+A member that had died and been rebuilt long before counted as joining, so an independent tester's `node remove` exited with 1 after a rolling restart.

@@ -6,24 +6,19 @@
 
 **Cause.** `AdminEdits.removeNodes` took the separation that the members allow for the one that the arcs have.
 
-**Fix.** A removal is refused only if some arc has the separation that would be lost, among its owners or the targets of its move. The error names the way out: stop the zone's nodes and wait for the rebuild.
-
-**Rejected.** Ignoring the zones that hold no replica. It would accept the removal of an empty node for which the replicas of a leaving zone are waiting.
+**Fix.** `ZoneSeparation` compares the separation that the members allow before and after a removal, without the failed ones. A member has failed if it has been down for the rebuild delay, or is silent and in no arc, since a failover restarts that delay.
+A failed member still cannot be removed while the replicas of a leaving one wait for its zone. The error names the way out: add a node, or stop the zone's nodes and wait for the rebuild.
 
 **Test.** `ZoneRemovalTest`.
 
-**Cost.** A zone that has been down for the rebuild delay and rebuilt elsewhere can now be removed. A running node that is alone in its zone must still be stopped first, which leaves its arcs without that copy until the rebuild.
+**Cost.** A zone that has been down for the rebuild delay can now be removed. A running node that is alone in its zone must still be stopped first, which leaves its arcs without that copy until the rebuild.
+The removal of a zone's last live node is refused beside a failed one, where it used to wait.
 
-## A failed zone then permitted the removal of a live one
+## Failed attempts
 
-A second tester removed the last node of one of two live zones, beside a dead node in a third. That was accepted and never completed, because the dead zone still counted as a replacement.
-While the arcs span fewer zones than the members, only the zones that they use now count. The test is `ZoneRemovalTest.failedZoneDoesNotPermitTheRemovalOfALiveOne`.
+Both inferred the failed zones from the arc table, and independent testers broke them.
 
-## Open
-
-A third tester showed that unused zones are a poor substitute for failed ones. A fix should count the zones of the members that the planner does not avoid, which `AdminEdits` does not know. It was not attempted.
-
-| Case | Expected failure in `ZoneRemovalTest` |
+| Attempt | Result |
 |---|---|
-| With four zones, one of them dead and rebuilt, the removal of a live one is accepted and never completes. The dead node can then not be removed. Release 0.3.0 merged zones instead. | `failedFourthZoneDoesNotPermitTheRemovalOfALiveOne` |
-| In the 3 s before the first moves to new zones are planned, the removal of the only former zone is refused. Release 0.3.0 accepted it. A retry succeeds. | `zoneCanBeRemovedJustAfterItsReplacementsHaveJoined` |
+| Require only the separation that some arc has | A dead zone still counted as a replacement. The removal of a live zone was accepted and never completed, and the dead node could then not be removed. |
+| Count only the used zones while the arcs span fewer zones than the members | The same happened with a dead fourth zone, and with the replicas per zone at a factor of 5. Zones that had joined within 3 s counted as failed, so the removal of the former zone was refused. |
