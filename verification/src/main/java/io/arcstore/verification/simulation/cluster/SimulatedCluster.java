@@ -187,9 +187,7 @@ public final class SimulatedCluster {
     private void enableJoining(SimulatedNode node) {
         node.setStartListener(process -> {
             joinIfEmpty(node.getId(), process);
-            process.getEndpoint()
-                    .getHistoryGuard()
-                    .setRivalListener(rival -> quarantineSingleNodeFork(node, process, rival));
+            process.getEndpoint().getHistoryGuard().setRivalListener(_ -> quarantineSingleNodeFork(node, process));
         });
     }
 
@@ -208,20 +206,12 @@ public final class SimulatedCluster {
     }
 
     /**
-     * A disk from when {@code node} was the only owner of the controller forks the history. This reports it and restarts the node empty, as the server
+     * A disk from when {@code node} was the only owner of the controller forks the history. This restarts the node empty, as the server
      * does. Any other fork remains, and fails the run.
      */
-    private void quarantineSingleNodeFork(SimulatedNode node, NodeProcess process, Topology rival) {
+    private static void quarantineSingleNodeFork(SimulatedNode node, NodeProcess process) {
         Topology superseded = Objects.requireNonNull(process.getEndpoint().getTopology());
         if (superseded.getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes().equals(List.of(node.getId()))) {
-            Request.ReportHistory report = new Request.ReportHistory(
-                    superseded.getClusterId(), superseded.getHistory(), null, /* isSuperseded= */ true);
-            for (String ownerId : rival.getPlacement(Arc.CONTROLLER_ID).arc().owners()) {
-                NodeProcess owner = getNode(ownerId).findProcess();
-                if (owner != null) {
-                    owner.getLoop().execute(() -> owner.getEndpoint().onRequest(report, _ -> {}));
-                }
-            }
             process.getLoop().execute(() -> {
                 node.restoreDisk(DiskImage.EMPTY);
                 node.start();
