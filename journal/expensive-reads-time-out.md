@@ -37,6 +37,6 @@ of its timeout, or at the end of a commit pause, now gets such a cursor.
 | Four shallow readers of an idle split root got 429 | Each sequential attempt reserves 32 MiB | The parallel attempt reserves 2 MiB |
 
 **Cost.** A read of 256 KiB to 2 MiB across partitions asks for a first commit pause of 128 ms, which its validation ends as before. Concurrent shallow readers of a split root can still time out
-on nodes without spare processor time: hedges and polls repeat their scans.
+on nodes without spare processor time: [hedges and polls repeat their scans](repeated-shallow-scans.md).
 
 **Tests.** `ExpensiveReadTest` and `SlicedScanTest.expiredScansEndAfterTwoSlicesAndContinueAtTheirSuspensions`.

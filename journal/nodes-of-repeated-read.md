@@ -20,6 +20,15 @@ That list was too long for the scan of a client, which is hedged often: `Maximum
 its receiver and the leader to which it may be forwarded. **Cost.** A follower that scans instead of a late leader no longer catches up first, so its attempt conflicts more often.
 An owner that has just become the leader, unknown to the client, can be missing. Tests: `ReadContactsTest.pageWithAnUnansweredScanListsNoOwnerThatTookNoPart` and `followerThatScansInsteadOfItsLeaderProbesNoVoter`.
 
+### Open: a leader that only an unanswered scan reached
+
+The simulator confirmed it. The leadership moves to a node that the client does not know as the leader, which gets the forwarded scan. The reply is delayed, and the leadership moves back before the hedge. `nodes` omits that node; the documents are right.
+
+The client gets the same replies as without those changes. Listing all owners would name nodes that took no part, as before, and waiting for the reply would defeat the hedge.
+A term in the reply would show this case, but not a follower that forwards to an earlier leader.
+
+Test: `ReadContactsTest.pageListsALeaderThatOnlyAnUnansweredScanReached`, an expected failure.
+
 ## A cursor page contacted a node that owned nothing of its coordinate
 
 An independent tester saw this in the nodes' counters. Only the partition with the root's position coordinated reads. From format version 6 the client takes the one with the position

@@ -10,7 +10,8 @@
 
 **Cost.** After an outage of more than two thirds of the timeout, a backlog of more than one group is refused, although some of it could have committed.
 
-**Limit.** A transaction that takes about a third of the timeout can still outlast its calls. In the simulator, with a timeout of 4 s and delays of up to 100 ms, 13 of 400 calls timed out.
+**Limit.** A transaction that takes about a third of the timeout can still outlast its calls. In the simulator, with a timeout of 4 s and delays of up to 100 ms, 6 of 400 calls timed out.
+A proposed write can no longer be refused, and the leader does not know how long its transaction will take. `excessIsRefusedAlthoughATransactionTakesAThirdOfTheTimeout` is an expected failure.
 
 **Test.** `TransactionOverloadTest`.
 

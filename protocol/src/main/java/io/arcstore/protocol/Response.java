@@ -254,7 +254,13 @@ public sealed interface Response
         public record Snapshot(Arc arc, long snapshotId, long lastVersion, String nodeId) {}
     }
 
-    /** The partition is prepared. */
+    /**
+     * The partition is prepared.
+     *
+     * @param keyFailures a failure for each write whose idempotency key another request has used, whatever the writes before it do
+     */
     @Tag(22319)
-    record PrepareResponse(PrepareResult prepareResult) implements Response {}
+    record PrepareResponse(
+            PrepareResult prepareResult,
+            @OptionalField(1) @Since(6) List<PrepareResult.Failure> keyFailures) implements Response {}
 }

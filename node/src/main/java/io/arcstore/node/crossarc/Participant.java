@@ -13,9 +13,11 @@ import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
 import io.arcstore.node.write.DiskAdmission;
 import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.TransactionId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -68,7 +70,7 @@ final class Participant {
         if (prepared != null
                 && prepared.id().equals(key.id())
                 && machine.getArc().extent().equals(key.extent())) {
-            sendOutcome(replica, key.id().root(), new Outcome.Voted(prepared.prepareResult()), responder);
+            sendVote(replica, key.id(), new Outcome.Voted(prepared.prepareResult()), responder);
         } else if (prepare.writes().isEmpty() && !pendingPrepares.containsKey(key)) {
             responder.accept(Response.ErrorResponse.of(
                     ErrorCode.NOT_FOUND, "the leader of arc " + key.arcId() + " has changed"));
@@ -86,7 +88,7 @@ final class Participant {
                 if (pending.outcome == null) {
                     responder.accept(toResponse(key.arcId(), key.id().root(), describeDelay(replica)));
                 } else {
-                    sendOutcome(replica, key.id().root(), pending.outcome, responder);
+                    sendVote(replica, key.id(), pending.outcome, responder);
                 }
             });
         }
@@ -113,13 +115,29 @@ final class Participant {
                 : new Outcome.Refused(ErrorCode.UNAVAILABLE, "arc " + replica.getArcId() + " has not voted yet", false);
     }
 
+    /** The vote names only the first failed write. Each further one with a used key would need a transaction of its own. */
+    private void sendVote(ArcReplica replica, TransactionId id, Outcome outcome, Consumer<Response> responder) {
+        ArcStateMachine machine = replica.findMachine();
+        Transactions.Prepared prepared =
+                machine == null ? null : machine.getTransactions().prepared();
+        List<PrepareResult.Failure> keyFailures =
+                machine != null && prepared != null && prepared.id().equals(id)
+                        ? machine.getResults().listKeyFailures(prepared.keys())
+                        : List.of();
+        replica.confirmOutcome(
+                outcome,
+                confirmed -> responder.accept(
+                        confirmed instanceof Outcome.Voted voted
+                                ? new Response.PrepareResponse(voted.prepareResult(), keyFailures)
+                                : toResponse(replica.getArcId(), id.root(), confirmed)));
+    }
+
     private void sendOutcome(ArcReplica replica, Position root, Outcome outcome, Consumer<Response> responder) {
         replica.confirmOutcome(outcome, confirmed -> responder.accept(toResponse(replica.getArcId(), root, confirmed)));
     }
 
     private Response toResponse(long arcId, Position root, Outcome outcome) {
         return switch (outcome) {
-            case Outcome.Voted voted -> new Response.PrepareResponse(voted.prepareResult());
             case Outcome.Completed completed -> new Response.Done();
             case Outcome.Refused refused -> errorResponses.create(arcId, root, refused);
             default ->

@@ -10,6 +10,7 @@ import io.arcstore.node.replica.RecoveryCommands;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.state.MutationEvaluator;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.Transactions;
 import io.arcstore.node.write.DiskAdmission;
@@ -270,6 +271,9 @@ final class TransactionCoordinator {
                 if (response instanceof Response.PrepareResponse result) {
                     prepareResult = prepareResult.combine(attributeRefusal(result.prepareResult(), extents.get(index)));
                     refusals.addAll(listRefusals(result.prepareResult(), extents.get(index)));
+                    result.keyFailures()
+                            .forEach(failure -> refusals.add(new Command.WriteRefusal(
+                                    MutationEvaluator.countValidWrites(transaction.getMutations(), failure), failure)));
                 } else if (response instanceof Response.ErrorResponse refusal
                         && (refusal.code() == ErrorCode.DATA_DAMAGED || refusal.code() == ErrorCode.DISK_FULL)) {
                     // A retry brings back neither lost documents nor disk space, so these refusals count as votes.

@@ -111,7 +111,7 @@ public sealed interface Command {
      *
      * @param isRetryable whether a failure is not recorded as a result, so that a retry starts another transaction
      * @param preparedExtents the participants that have voted; empty before the finalization of format version 6
-     * @param refusals the writes that a fenced or full participant refuses, whatever the outcome of the writes before them
+     * @param refusals the writes that a participant refuses for its fence, its disk or their keys, whatever the outcome of the writes before them
      */
     @Tag(26874)
     record DecideTransaction(

@@ -3,7 +3,9 @@ package io.arcstore.node.state;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.protocol.IdempotencyKey;
+import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.RequestId;
+import io.arcstore.protocol.TransactionKey;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.List;
@@ -189,6 +191,15 @@ public final class DeduplicationTable {
 
     private long getKeyCutoffMillis(long timeMillis) {
         return keyClock.isRunning() ? Long.MIN_VALUE : timeMillis - KEY_RETENTION_MILLIS;
+    }
+
+    /** Returns a failure for each of {@code keys} that another request has used, in their order. */
+    public List<PrepareResult.Failure> listKeyFailures(List<TransactionKey> keys) {
+        return keys.stream()
+                .filter(key -> findByKey(key.key()) instanceof Outcome.Refused)
+                .map(key ->
+                        new PrepareResult.Failure(key.mutationIndex(), ErrorCode.INVALID_REQUEST, REUSED_KEY_MESSAGE))
+                .toList();
     }
 
     @Nullable

@@ -117,7 +117,7 @@ public final class MutationEvaluator {
     }
 
     /** Returns how many of {@code writes} precede the one with {@code failure}. */
-    static int countValidWrites(List<List<Mutation>> writes, PrepareResult.@Nullable Failure failure) {
+    public static int countValidWrites(List<List<Mutation>> writes, PrepareResult.@Nullable Failure failure) {
         int mutationCount = 0;
         for (int index = 0; index < writes.size(); index++) {
             mutationCount += writes.get(index).size();

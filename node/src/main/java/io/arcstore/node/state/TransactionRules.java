@@ -292,10 +292,12 @@ final class TransactionRules {
     Outcome forget(ForgetTransaction forget) {
         Coordinated open = transactions.coordinated();
         if (open != null && open.id().equals(forget.id()) && open.isDecided()) {
-            // A participant that has voted has finished every earlier commit.
+            // A participant that has voted has finished every earlier commit, and so has the arc that it was split
+            // from.
             List<UnfinishedCommit> unfinishedCommits = Stream.concat(
                             transactions.unfinishedCommits().stream()
-                                    .filter(commit -> !open.preparedExtents().contains(commit.extent())),
+                                    .filter(commit ->
+                                            open.preparedExtents().stream().noneMatch(commit.extent()::overlaps)),
                             forget.unfinishedExtents().stream()
                                     .map(extent -> new UnfinishedCommit(
                                             extent, open.id(), Objects.requireNonNull(open.decision()))))
@@ -335,14 +337,8 @@ final class TransactionRules {
     /** Another request may have used one of {@code keys} since the transaction began. */
     private PrepareResult createVote(Evaluation evaluation, List<TransactionKey> keys) {
         PrepareResult vote = new PrepareResult(machine.getLastVersion(), evaluation.failure());
-        for (TransactionKey key : keys) {
-            if (machine.getResults().findByKey(key.key()) instanceof Outcome.Refused refused) {
-                return new PrepareResult(
-                                0, new PrepareResult.Failure(key.mutationIndex(), refused.code(), refused.message()))
-                        .combine(vote);
-            }
-        }
-        return vote;
+        List<PrepareResult.Failure> keyFailures = machine.getResults().listKeyFailures(keys);
+        return keyFailures.isEmpty() ? vote : new PrepareResult(0, keyFailures.getFirst()).combine(vote);
     }
 
     private void recordKeys(List<TransactionKey> keys, Decision decision) {

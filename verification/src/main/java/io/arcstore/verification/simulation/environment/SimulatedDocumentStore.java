@@ -155,6 +155,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     @Override
     public <T> void readVersioned(VersionedRead<T> task, Consumer<T> callback) {
+        disk.coverage.increment("store_reads");
         int oldestIndex = visibleIndex;
         pendingReadIndexes.add(oldestIndex);
         runRead(

@@ -16,6 +16,7 @@ import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
+import io.arcstore.verification.simulation.environment.Coverage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -142,6 +143,19 @@ class ExpensiveReadTest extends Scenario {
         assertThat(pages).noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
+    /** Each slice of a scan is one read of the store. See journal/repeated-shallow-scans.md. */
+    @Test
+    @ExpectedFailure("slices of the concurrent reads")
+    void concurrentShallowReadsOfASplitRootRepeatNoScans() {
+        storeDeepDocuments(Layout.STRIPES, 10_000);
+        long singleReadCount = countSlicesOfShallowReads(1);
+        addDiskLatency(20 * MILLISECOND);
+
+        assertThat(countSlicesOfShallowReads(4))
+                .as("slices of the concurrent reads")
+                .isLessThan(2 * 4 * singleReadCount);
+    }
+
     @Test
     void shallowReadThatNeedsMostOfItsTimeoutHasNoCursor() {
         storeDeepDocuments(Layout.UNSPLIT, 10_000);
@@ -239,6 +253,16 @@ class ExpensiveReadTest extends Scenario {
             splitBefore(ORDERS + "/4985");
             cluster.awaitHealthy();
         }
+    }
+
+    private long countSlicesOfShallowReads(int readerCount) {
+        Coverage coverage = cluster.getEnvironment().coverage();
+        long initialCount = coverage.getCount("store_reads");
+        IntStream.range(0, readerCount)
+                .mapToObj(index -> startRead(List.of(new Subring("", 1, 100 + index, false, null, null, null))))
+                .toList()
+                .forEach(this::awaitPage);
+        return coverage.getCount("store_reads") - initialCount;
     }
 
     private Page readChildren(boolean isDescending, String cursor) {

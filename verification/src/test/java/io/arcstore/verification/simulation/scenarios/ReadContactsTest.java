@@ -4,11 +4,13 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PartitionStep;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
@@ -73,6 +75,39 @@ class ReadContactsTest extends Scenario {
         assertThat(getCounter("n6", "reads") + getCounter("n6", "read_confirmations"))
                 .isEqualTo(requestCount);
         assertThat(page.nodes()).contains("n4", "n5").doesNotContain("n6");
+    }
+
+    /** The leadership moves to n6 and back while the read waits. See journal/nodes-of-repeated-read.md. */
+    @Test
+    @ExpectedFailure("nodes of the page.*could not find.*n6")
+    void pageListsALeaderThatOnlyAnUnansweredScanReached() {
+        createRemotePartition();
+        long arcId = inspector.getArc(PROFILE).id();
+        awaitLeader(arcId, "n4");
+        partitionHosts(List.of(client.getId()), List.of("n6"));
+        for (int index = 0; index < 10; index++) {
+            // Only the scan of a written partition needs its leader.
+            client.put(PROFILE, createValue(index)).awaitValue();
+            client.read(PAGE).awaitValue();
+            cluster.runFor(100 * MILLISECOND);
+        }
+        holdMessages(envelope -> envelope.senderId().equals("n5") && envelope.carries(RaftMessage.VoteRequest.class));
+        MessageHold transfers = holdMessagesTo("n4", RaftMessage.TimeoutNow.class);
+        Runnable reconnection = cluster.isolateNodes("n4");
+        awaitLeader(arcId, "n6");
+        reconnection.run();
+        awaitHeldMessage(transfers);
+        MessageHold results = holdMessages(envelope ->
+                envelope.senderId().equals("n4") && envelope.receiverId().equals(client.getId()));
+        long readCount = getCounter("n6", "reads");
+
+        Reply<Page> read = client.read(PAGE);
+        cluster.runFor(2 * MILLISECOND);
+        assertThat(getCounter("n6", "reads")).as("reads on n6").isGreaterThan(readCount);
+        results.stopCapturing();
+        transfers.release();
+
+        assertThat(read.awaitValue().nodes()).as("nodes of the page").contains("n6");
     }
 
     /** Its client could not list a probed voter if it abandoned the scan. */

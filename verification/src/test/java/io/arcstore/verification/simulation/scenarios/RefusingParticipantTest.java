@@ -5,6 +5,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.node.state.Transactions;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.verification.history.Mutation;
@@ -271,12 +272,35 @@ class RefusingParticipantTest extends Scenario {
         healCluster();
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
         cluster.awaitHealthy();
-        assertThat(inspector
-                        .findReplica(inspector.findLeader(ARC_ID), ARC_ID)
-                        .findMachine()
-                        .getTransactions()
-                        .unfinishedCommits())
-                .isEmpty();
+        assertThat(listUnfinishedCommits()).isEmpty();
+    }
+
+    @Test
+    void unfinishedCommitIsForgottenAfterItsParticipantHasSplit() {
+        MessageHold finishes = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
+                && hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        client.write(createPuts(NEW_VALUE, BILLING, PROFILE)).awaitValue();
+        cluster.waitUntil(
+                "the transaction has closed without its finish",
+                () -> !listUnfinishedCommits().isEmpty());
+        finishes.release();
+        splitBefore(PROFILE + "/1");
+        cluster.awaitHealthy();
+        assertThat(listUnfinishedCommits()).hasSize(1);
+
+        client.write(createPuts(NEW_VALUE, BILLING, PROFILE + "/1")).awaitValue();
+        cluster.runFor(SECOND);
+
+        assertThat(listUnfinishedCommits()).isEmpty();
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    private List<Transactions.UnfinishedCommit> listUnfinishedCommits() {
+        return inspector
+                .findReplica(inspector.findLeader(ARC_ID), ARC_ID)
+                .findMachine()
+                .getTransactions()
+                .unfinishedCommits();
     }
 
     private void assertRefusalsShareATransaction(ErrorCode expectedCode) {
