@@ -34,3 +34,15 @@ tests:
       - {series: 'arcstore_backlog_records{job="arcstore", instance="n1"}', values: 0+0x90}
       - {series: 'arcstore_migrated_bytes_in_total{job="arcstore", instance="n1"}', values: 0+0x90}
     alert_rule_test: [*inactive]
+  - name: a quarantined store alerts until it is deleted
+    interval: 1m
+    input_series:
+      - {series: 'arcstore_quarantine_directories{job="arcstore", instance="n1"}', values: 1+0x10 0+0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: ArcstoreDamageFound
+        exp_alerts:
+          - exp_labels: {job: arcstore, instance: n1, severity: warning}
+            exp_annotations:
+              summary: "n1 found damaged or differing data within a day, or has a quarantined store. Check its disk, and run 'arcstore cluster scrub'."
+      - {eval_time: 20m, alertname: ArcstoreDamageFound, exp_alerts: []}

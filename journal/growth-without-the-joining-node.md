@@ -8,6 +8,7 @@
 
 **Cost.** A joining member that is down delays the end of any change of the members, by at most the rebuild delay after the last failover. The field needs format version 6.
 Until an upgrade is finalized, only the leader of the controller remembers the joins, and after a failover a growth can end early, as in 0.3.0.
+No stored format of that version has room for the joins. `JoiningNodeTest.growthBeforeTheFinalizationWaitsAcrossAFailover` is an expected failure.
 
 **Tests.** `JoiningNodeTest`. `MembershipTest.movesToANodeThatDiesAreSuperseded` had waited for a backlog of zero beside the empty node; it now waits for the end of the moves.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.wire.FormatVersions;
 import java.util.List;
@@ -49,6 +50,19 @@ class JoiningNodeTest {
     }
 
     @Test
+    @ExpectedFailure("backlog after the failover")
+    void growthBeforeTheFinalizationWaitsAcrossAFailover() {
+        undoFinalization();
+        cluster.downNodes.add("n7");
+        cluster.addNode("n7");
+        cluster.runForSeconds(10);
+        cluster.failOver();
+        cluster.runForSeconds(60);
+
+        assertThat(cluster.getBacklogRecords()).as("backlog after the failover").isPositive();
+    }
+
+    @Test
     void growthWaitsAcrossAFailoverForAJoiningNodeThatOwnsOneArc() {
         cluster.arcs.values().forEach(arc -> arc.isStalled = true);
         cluster.addNode("n7");
@@ -87,15 +101,7 @@ class JoiningNodeTest {
 
     @Test
     void growthBeforeTheFinalizationWaitsForAJoiningNodeWithoutRecordingIt() {
-        Topology initial = cluster.getTopology();
-        cluster.history.set(
-                0,
-                Topology.create(new TopologyDelta(
-                        initial.getClusterId(),
-                        0,
-                        initial.getEpoch(),
-                        initial.getCluster().withVersion(ClusterVersion.INITIAL),
-                        List.copyOf(initial.getPlacements()))));
+        undoFinalization();
         cluster.downNodes.add("n7");
         cluster.addNode("n7");
         cluster.runForSeconds(40);
@@ -133,5 +139,17 @@ class JoiningNodeTest {
 
         assertThat(cluster.getStoredBytes("n7")).isPositive();
         assertThat(cluster.getStoredBytes("n3")).isPositive();
+    }
+
+    private void undoFinalization() {
+        Topology initial = cluster.getTopology();
+        cluster.history.set(
+                0,
+                Topology.create(new TopologyDelta(
+                        initial.getClusterId(),
+                        0,
+                        initial.getEpoch(),
+                        initial.getCluster().withVersion(ClusterVersion.INITIAL),
+                        List.copyOf(initial.getPlacements()))));
     }
 }

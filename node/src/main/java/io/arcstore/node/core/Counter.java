@@ -55,7 +55,7 @@ public enum Counter {
     FORWARDED_STEPS,
     /** Scans of empty intervals that cross-arc reads skipped because of a seal. */
     SEALED_SCANS_SKIPPED,
-    /** Times that a replica found new damage beyond parity among its documents. */
+    /** Times that the node found damage beyond parity in its log, or newly among the documents of a replica. */
     DAMAGE_DETECTIONS,
     /** Documents that damaged replicas have received from other owners. */
     REPAIRED_DOCUMENTS,

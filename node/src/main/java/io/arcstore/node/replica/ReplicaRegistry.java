@@ -90,9 +90,10 @@ public final class ReplicaRegistry {
                 topology == null ? null : topology.getClusterId(),
                 topology != null && topology.getSettings().replicationFactor() == 1);
         machines.values().forEach(this::addStoredReplica);
-        context.log()
-                .getDamageDescriptions()
-                .forEach(description -> LOGGER.error("Log records are lost: {}. Check the disk.", description));
+        for (String description : context.log().getDamageDescriptions()) {
+            LOGGER.error("Log records are lost: {}. Check the disk.", description);
+            context.counters().increment(Counter.DAMAGE_DETECTIONS);
+        }
         if (!machines.isEmpty()) {
             LOGGER.info(
                     "Recovered {} replicas, {} of them with lost entries. The log {}.",

@@ -328,7 +328,7 @@ class NodeNetworkTest {
         for (int index = 0; index < readCount; index++) {
             Response response = readFrame(stalled, Frames.RESPONSE).response();
             if (!(response instanceof Response.ReadResult)) {
-                assertThat(response).extracting("code").isIn(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE);
+                assertThat(response).extracting("code").isIn(ErrorCode.OVERLOADED, ErrorCode.NO_READ_MEMORY);
                 refusalCount++;
             }
         }

@@ -32,6 +32,14 @@ class LogLossTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
 
+    @Test
+    void lostRecordsCountAsDamage() {
+        loseWrite(List.of("n1"), false);
+
+        assertThat(getCounter("n1", "damage_detections")).isPositive();
+        assertThat(getCounter("n2", "damage_detections")).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void lossOnAMajorityStopsOnlyItsArcUntilItIsAccepted(boolean isSecondDiskEmpty) {
