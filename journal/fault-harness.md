@@ -132,6 +132,11 @@ Two builds that ran at once both failed this test, because it always used ports 
 node of the other reached the foreign cluster and got `UNAUTHENTICATED`. A third run, started while those ports were still held, could not bind
 either. Run separately and unchanged, it passed in 54 s on 16 cores and in 158 s on 2. It now reserves its ports as the tests of `cli` do.
 
+## A timeout of `FaultHarnessIT` under load
+
+It timed out once at a load average of 89; that log is lost. On four cores, its schedule passed beside 10 busy loops. Beside 32, `drain` exited with `no node supplied the topology within 5000 ms`.
+That needs no fault: with and without a paused peer, 14 such commands at once on one core all succeeded, and 30 all failed. A starved JVM does not connect within the 5 s. Nothing was changed.
+
 ## After the tree of members
 
 One default run on 6885d86, with seed 21 and six cores, passed every check: 23 rounds and 1,542,410 operations. No run of an hour was repeated on this code.
