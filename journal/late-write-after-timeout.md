@@ -45,12 +45,26 @@ A review found the twin. Behind a stalling proxy, a batch of a killed `restore` 
 Behind that proxy, the batch of a killed `import` also overwrote an HTTP put that was acknowledged after the kill. The last write of any killed client or gateway can do that, until its deadline.
 The history is linearizable, because a call that never returned is concurrent with every later one. But an operator who has seen the process exit does not expect it.
 
-A node cannot drop that batch for being late: it receives the same bytes as from a live client on a slow link, whose write must succeed. These options remain, and we built none:
+No promise excludes it. P2 orders a read after acknowledged writes, and P7 describes errors. A killed call has neither an acknowledgement nor an error, so its outcome is unknown.
+
+**No protocol can exclude it and keep these two properties,** which Arcstore has today:
+
+1. The write of a live client succeeds if its link is slow but within its timeout, also while others write that coordinate.
+2. The writes and reads of the others do not wait for that link.
+
+Let the messages of client A take 1 s. A sends a batch of two puts. Every 10 ms, B puts the first coordinate and reads the second, which succeeds by property 2. By property 1 the batch succeeds.
+Let m be the last message of A that any node receives before the batch becomes visible. While m travels, a put of B begins and is acknowledged, and B then reads the second coordinate unchanged.
+So the atomic batch is ordered after that put.
+Now kill A just after it has sent m, and delay the end of its connection. Every node receives the same messages at the same times until the batch becomes visible, so it takes effect here too,
+after a put that began after the kill. More round trips only change which message m is.
+
+Each remaining option gives up one of the properties, or does not cover the case. We built none:
 
 | Option | Why not |
 |---|---|
 | Every writer waits like `import` | It cannot know of the kill, so each write would take 10 s. |
 | `import` makes each put conditional on a version that it has read | An absent document has no version, so the batch would still undo a later put and delete. |
-| The leader locks the coordinates, and asks the sender to confirm | A new write protocol, with a second round trip for every write and locks that a dead client holds. |
+| The leader locks the coordinates, and asks the sender to confirm | A second round trip for every write. Other writers wait for the lock of a slow or dead client, against property 2, or break it, against property 1. |
+| The leader refuses a write whose coordinate has changed since the client's last clock sample, and the client retries | Against property 1: a coordinate that changes once per round trip refuses every attempt. |
 
 **Test.** `KilledClientTest` is an expected failure.

@@ -8,7 +8,7 @@
 
 **Fix.** Both now give the order deletes, puts, patches. The files are unchanged.
 
-**Test.** `MutationSaverTest` replays random logs in that order.
+**Test.** `MutationSaverTest` reads that order from the manual, and replays random logs in it.
 
 ## That order held only within one set of files
 
@@ -77,26 +77,40 @@ A plain write is ordered.
 
 **Tests.** `SavedFileOrderTest.batchAfterARecentSplitLeavesAnIntactPartitionUnchanged` and `recursiveDeleteWithinTheChildOfARecentSplitIsOrdered`.
 
-## Open: a set `-batch` can hold batches that were never lost
+## A set `-batch` held batches that were never lost
 
 **Found by** an independent tester. With one owner behind, the steps brought back a deleted document and overwrote a later put, both from before the gap.
 
-**Cause.** Each blocked replica sends its own last finished transaction, and the coordinator saves every later batch. The plain writes between those batches and the gap are in no file.
+**Cause.** Each replica sends its own last finished transaction, and the coordinator saves every later batch. The plain writes between those batches and the gap are in no file.
 
-**Not fixed.** The files are needed before the override, when it is unknown which log continues. If the other owners are then lost, the batches that the lagging owner lacks are the last copy.
-A fix needs a transaction number in each record, to compare with the state that continues.
+**Fix, in part.** The coordinator remembers the latest transaction that any owner of the partition has reported, and saves the parts up to it in `unordered-*`.
+It cannot omit them: if the other owners are then lost, the batches that the lagging owner lacks are the last copy. After a log loss, the owner with the longest log reports first.
+
+**Still open.** The lagging owner's request can be the first that a coordinator's process sees: after its restart, or when `recover --lost` makes all owners ask at once.
+The files are needed before the override, when it is unknown which log continues. A whole fix needs a transaction number in each record, to compare with the state that continues.
 
 **The manual no longer has steps that apply files unchecked.** Each version of them had a counterexample, because a record has no version and no log index. The operator now compares each
 coordinate with an export, and the order of the sets is only a guide. The report of `recover` and `scrub` says so too.
 
-**Test.** `SavedFileOrderTest.batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterIntactWrites` is an expected failure.
+**Tests.** `SavedFileOrderTest.batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterIntactWrites`. The one that ends in `AfterARestartOfTheCoordinator` is an expected failure.
 
-## Open: `documents-*` can hold documents whose delete is intact
+## `documents-*` held documents whose delete is intact
 
 **Found by** an independent tester. After `scrub --accept-loss`, importing the file brought back deleted documents.
 
 **Cause.** `ReadableVersionCursor` merges the [removed tables](readable-blocks-of-damaged-tables.md) with the live documents, and sees no tombstones. The applied delete has left the log, so no file has it.
 
-**Not fixed.** A tombstone has no version, so it can also be older than the document in the removed table, which is then the last copy. The manual warns of these documents.
+**Fix, in part.** The cursor skips a document of a removed table at a position without a mark, where the database has the current content. An owner saves such positions when it is behind, or has missed the salvage.
 
-**Test.** `SalvageTest.documentOfARemovedTableIsHiddenByAnIntactDelete` is an expected failure.
+**Still open** under a mark. There a tombstone, which has no version, can also be older than the document in the removed table, which is then the last copy.
+A mark covers deleted documents between two damaged blocks, and those of a block whose read error ends later.
+
+**Failed attempt.** `TableSalvage` scanned the damaged table even where it was the only cause of a failure, looked up each key, and marked only the gaps that this scan could not read.
+That hid the documents between two damaged blocks, and `SalvageFuzzTest` passed. But it trusts a file that the database has rejected. When another valid table had replaced the file,
+the scan met no damage, and the documents of the real table vanished without a mark (`SalvageTest.tableThatAnotherValidTableReplacesIsMarked`). An outdated saved record is the lesser harm.
+It also did nothing for a read error that ends later.
+
+**No fix covers a delete in the damage.** Take two histories in which an old table has a document and a newer table is lost. In one the newer table deletes the document, and in the other it writes
+only other keys. All readable bytes can be equal, so a node saves the same files in both. If it omits the document, the second history loses its last copy. Otherwise an import undoes the delete of the first.
+
+**Tests.** `SalvageTest.documentOfARemovedTableIsHiddenByAnIntactDelete`. `deletedDocumentsBetweenTwoDamagedBlocksAreHidden` and `deletedDocumentsOfABlockWhoseReadErrorEndsAreHidden` are expected failures.

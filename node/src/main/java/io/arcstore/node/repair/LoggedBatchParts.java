@@ -25,11 +25,15 @@ import io.arcstore.storage.api.SavedFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +55,9 @@ final class LoggedBatchParts {
             SaveBatchParts request,
             List<Extent> extents,
             Map<Long, Long> finishedIndexesByArcId,
+            Map<Long, Long> latestFinishedIndexesByArcId,
             List<Mutation> mutations,
+            Set<Mutation> finishedMutations,
             Consumer<Response> callback) {}
 
     private final NodeContext context;
@@ -62,6 +68,12 @@ final class LoggedBatchParts {
 
     /** The calls of blocked replicas that have succeeded or are in flight. */
     private final Set<Call> startedCalls = new HashSet<>();
+
+    /**
+     * The latest transaction that any owner of each partition has reported as finished. That owner may continue with later writes, which
+     * are in no file, so the parts up to this transaction have no order.
+     */
+    private final Map<Long, TransactionId> latestFinishedByArcId = new HashMap<>();
 
     private final List<Save> queuedSaves = new ArrayList<>();
     private final List<Runnable> waitingTasks = new ArrayList<>();
@@ -103,7 +115,21 @@ final class LoggedBatchParts {
         deduplicator.runOnce(request, responder, callback -> {
             List<Extent> extents = MutationSaver.listExtents(
                     request.arcId(), request.extent(), context.topology().get());
-            queuedSaves.add(new Save(request, extents, findFinishedIndexes(request), new ArrayList<>(), callback));
+            TransactionId finished = request.lastFinished();
+            if (finished != null) {
+                latestFinishedByArcId.merge(
+                        request.arcId(),
+                        finished,
+                        (first, second) -> second.number() > first.number() ? second : first);
+            }
+            queuedSaves.add(new Save(
+                    request,
+                    extents,
+                    findFinishedIndexes(finished),
+                    findFinishedIndexes(latestFinishedByArcId.get(request.arcId())),
+                    new ArrayList<>(),
+                    Collections.newSetFromMap(new IdentityHashMap<>()),
+                    callback));
             startScan();
         });
     }
@@ -174,8 +200,7 @@ final class LoggedBatchParts {
     }
 
     /** Returns the log index of the last transaction that the partition has finished, if this node can derive it from its number. */
-    private Map<Long, Long> findFinishedIndexes(SaveBatchParts request) {
-        TransactionId finished = request.lastFinished();
+    private Map<Long, Long> findFinishedIndexes(@Nullable TransactionId finished) {
         for (ArcReplica replica : replicas.getAll()) {
             ArcStateMachine machine = replica.findMachine();
             if (finished != null && machine != null && machine.getArc().extent().contains(finished.root())) {
@@ -213,6 +238,9 @@ final class LoggedBatchParts {
                         .filter(mutation -> save.request().extent().overlaps(mutation.getInterval()))
                         .toList();
                 save.mutations().addAll(parts);
+                if (index <= save.latestFinishedIndexesByArcId().getOrDefault(arcId, 0L)) {
+                    save.finishedMutations().addAll(parts);
+                }
                 collectedBytes += Mutation.countBytes(parts);
             }
         }
@@ -225,19 +253,22 @@ final class LoggedBatchParts {
         for (Save save : saves) {
             long arcId = save.request().arcId();
             try {
-                new MutationSaver(
-                                files,
-                                arcId,
-                                ++lastFileId,
-                                MutationSaver.Source.COORDINATOR_LOG,
-                                save.extents(),
-                                /* isPending= */ false)
-                        .saveEarlierMutations(save.mutations());
+                MutationSaver saver = new MutationSaver(
+                        files,
+                        arcId,
+                        ++lastFileId,
+                        MutationSaver.Source.COORDINATOR_LOG,
+                        save.extents(),
+                        /* isPending= */ false);
+                saver.saveEarlierMutations(
+                        save.mutations(),
+                        mutation -> save.finishedMutations().contains(mutation) || saver.mayWriteOtherArc(mutation));
             } catch (IOException failure) {
                 LOGGER.error("Cannot save the parts of batches that arc {} may have lost.", arcId, failure);
                 throw new UncheckedIOException(failure);
             }
             save.mutations().clear();
+            save.finishedMutations().clear();
         }
         collectedBytes = 0;
     }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -23,11 +24,13 @@ import org.rocksdb.SstFileReaderIterator;
 /**
  * Yields the highest readable version of each position, in ascending order, from the database and from the intact blocks of the
  * tables that the {@link Salvager} has removed from it. Those tables can hold the only copy of a marked position: another
- * damaged table may have caused the mark, or the read error may have ended.
+ * damaged table may have caused the mark, or the read error may have ended. At a position without a mark, the database has the
+ * current content, which can be a deletion.
  */
 final class ReadableVersionCursor implements DocumentCursor {
     private final RocksDatabase database;
     private final DocumentCursor liveCursor;
+    private final Predicate<Position> isMarked;
     private final List<DamageSkippingScan<SstFileReaderIterator>> tableScans = new ArrayList<>();
     private final List<TableReader> tableReaders = new ArrayList<>();
     private final ReadOptions readOptions = new ReadOptions().setTotalOrderSeek(true);
@@ -38,9 +41,11 @@ final class ReadableVersionCursor implements DocumentCursor {
     private @Nullable EncodedDocument document;
 
     /** {@code liveCursor} covers {@code range} of {@code database}. */
-    ReadableVersionCursor(RocksDatabase database, KeyRange range, DocumentCursor liveCursor) {
+    ReadableVersionCursor(
+            RocksDatabase database, KeyRange range, DocumentCursor liveCursor, Predicate<Position> isMarked) {
         this.database = database;
         this.liveCursor = liveCursor;
+        this.isMarked = isMarked;
         this.boundary = range.interval().start();
         try {
             for (Path table : Salvager.listRemovedTables(database)) {
@@ -55,6 +60,18 @@ final class ReadableVersionCursor implements DocumentCursor {
 
     @Override
     public @Nullable Position advance() {
+        Position position;
+        do {
+            position = advanceIgnoringDeletions();
+        } while (position != null && !isLive(position) && !isMarked.test(position));
+        return position;
+    }
+
+    private boolean isLive(Position position) {
+        return liveDocument != null && liveDocument.position().equals(position);
+    }
+
+    private @Nullable Position advanceIgnoringDeletions() {
         if (liveDocument == null || liveDocument.position().isBefore(boundary)) {
             liveCursor.skipTo(boundary);
             liveDocument = liveCursor.advance() == null ? null : liveCursor.getEncodedDocument();

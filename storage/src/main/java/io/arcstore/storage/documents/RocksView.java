@@ -87,7 +87,10 @@ final class RocksView implements StoreView, AutoCloseable {
     @Override
     public DocumentCursor openCursorIgnoringMarks(int keyPrefix, Interval interval) {
         DocumentCursor cursor = new ReadableVersionCursor(
-                database, new KeyRange(keyPrefix, interval), openRocksCursor(keyPrefix, interval, false));
+                database,
+                new KeyRange(keyPrefix, interval),
+                openRocksCursor(keyPrefix, interval, false),
+                position -> findDamagedInterval(keyPrefix, Interval.ofDocument(position)) != null);
         cursors.add(cursor);
         return cursor;
     }

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -214,7 +215,6 @@ class SalvageTest {
     }
 
     @Test
-    @ExpectedFailure("the deleted document is readable")
     void documentOfARemovedTableIsHiddenByAnIntactDelete() throws IOException {
         store.writeChanges(List.of(new DeleteDocument(0, 0, encodeChild(0, 2000))));
         store.flushStore();
@@ -225,6 +225,75 @@ class SalvageTest {
         assertThat(store.listPositionsIgnoringMarks(0).contains(encodeChild(0, 2000)))
                 .as("the deleted document is readable")
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("the readable deleted documents")
+    void deletedDocumentsBetweenTwoDamagedBlocksAreHidden() throws IOException {
+        deleteChildren(1000, 2000);
+        TestFiles.flipBit(baseTable.path(), baseTable.byteCount() * 4 / 10, 0);
+        TestFiles.flipBit(baseTable.path(), baseTable.byteCount() * 6 / 10, 0);
+
+        store.verifyFiles();
+
+        assertThat(countReadableChildren(1000, 2000))
+                .as("the readable deleted documents")
+                .isZero();
+    }
+
+    @Test
+    void deletedDocumentsBeforeADamagedBlockAreHidden() throws IOException {
+        deleteChildren(1000, 2000);
+        TestFiles.flipBit(baseTable.path(), baseTable.byteCount() / 2, 0);
+
+        store.verifyFiles();
+
+        assertThat(countReadableChildren(1000, 2000))
+                .as("the readable deleted documents")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure("the readable deleted documents")
+    void deletedDocumentsOfABlockWhoseReadErrorEndsAreHidden() throws IOException {
+        deleteChildren(1000, 2000);
+        long offset = baseTable.byteCount() / 2;
+        TestFiles.flipBit(baseTable.path(), offset, 0);
+        store.verifyFiles();
+
+        TestFiles.flipBit(directory.resolve("damaged/" + baseTable.getName() + ".damaged"), offset, 0);
+
+        assertThat(countReadableChildren(1000, 2000))
+                .as("the readable deleted documents")
+                .isZero();
+    }
+
+    @Test
+    void tableThatAnotherValidTableReplacesIsMarked() throws IOException {
+        TableFile newTable = writeEnclosingTable();
+        store.close();
+        Files.copy(newTable.path(), baseTable.path(), StandardCopyOption.REPLACE_EXISTING);
+        Files.delete(directory.resolve("copies/" + baseTable.getName() + ".copy"));
+        store.restartStore();
+
+        store.verifyFiles();
+
+        assertThat(store.countLostDocuments()).isPositive();
+    }
+
+    private void deleteChildren(int startChild, int endChild) {
+        store.writeChanges(IntStream.range(startChild, endChild)
+                .mapToObj(child -> new DeleteDocument(0, 0, encodeChild(0, child)))
+                .toList());
+        store.flushStore();
+        store.restartStore();
+    }
+
+    private long countReadableChildren(int startChild, int endChild) {
+        Interval interval = new Interval(encodeChild(0, startChild), encodeChild(0, endChild));
+        return store.listPositionsIgnoringMarks(0).stream()
+                .filter(interval::contains)
+                .count();
     }
 
     @Test

@@ -142,14 +142,34 @@ class SavedFileOrderTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("the documents after the steps.*users/1/orders/21")
     void batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterIntactWrites() {
+        loseWriteBesideALaggingOwner();
+        acceptLoss();
+
+        assertResultOfSteps(Map.of(FIRST_ORDER, createValue(1), THIRD_ORDER, NEW_VALUE));
+        assertThat(listSavedValues("n1", name -> name.startsWith("unordered-"))).contains(createValue(1));
+    }
+
+    @Test
+    @ExpectedFailure("the documents after the steps.*users/1/orders/21")
+    void batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterARestartOfTheCoordinator() {
+        loseWriteBesideALaggingOwner();
+        healCluster();
+        cluster.runFor(5 * SECOND);
+        restartNodes(OWNERS);
+        acceptLoss();
+
+        assertResultOfSteps(Map.of(FIRST_ORDER, createValue(1), THIRD_ORDER, NEW_VALUE));
+    }
+
+    private void loseWriteBesideALaggingOwner() {
         cluster.getNode("n6").cutPower();
         cluster.runFor(3 * SECOND);
         writeBatchAndReplaceItsSecondPart();
-        loseWrite(List.of("n4", "n5"), Mutation.delete(PROFILE), () -> writeMutations(Mutation.delete(PROFILE)));
-
-        assertResultOfSteps(Map.of(FIRST_ORDER, createValue(1), THIRD_ORDER, NEW_VALUE));
+        cluster.runFor(SECOND);
+        Map<String, Integer> startIndexes = countLogRecords(List.of("n4", "n5"));
+        writeMutations(Mutation.delete(PROFILE));
+        eraseRecords(startIndexes, () -> writeMutations(Mutation.delete(PROFILE)));
     }
 
     private void writeBatchAndReplaceItsSecondPart() {
