@@ -15,7 +15,6 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 - Packet loss took up to 11 s to move a node's leaderships. Slow reads of the store do not mark a node as slow ([slow-nodes.md](slow-nodes.md)).
 - With 100 clients and all nodes on one overloaded machine, a kill and return gave a p99 of 0.4 to 6 s.
 - `scripts/faults overload` fails its own check, as on 0.2.0. It needs a run on an idle machine ([node-overload.md](node-overload.md)).
-- Concurrent shallow reads of a split root can time out on nodes without spare CPU, because hedges and polls repeat their scans. It showed with four readers and three nodes on four cores.
 - On nodes that are short of CPU, 9 to 20% of write attempts first go to an owner that does not lead.
 
 ## Cost
@@ -32,34 +31,25 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 - An arc whose every owner is damaged beyond parity waits for an operator.
 - `SteadyDeletesIT` once lost its topology after a clean stop ([compressed-values.md](compressed-values.md#open)). The probable cause was fixed in 02fe131: a manifest that grew while it was copied was "restored" at the wrong offsets.
 
-## Confirmed without a test
-
-- Seed 15414 at 8afbc2df ends with an arc without a leader. Two of its owners had started on old disks, 7 s apart, and both report lost entries in their votes. The third has the longest log. The cause was not analysed.
-- With 10 to 30 batches per second that reuse a key, or whose condition fails, most other batches of that split root can get `OVERLOADED`. A transaction reports only one failed write. An independent tester repeated it with 5 ms of link delay; 0.3.0 behaves alike for conditions.
-
 ## Leads
 
 None is confirmed.
 
-- If an unanswered scan was forwarded to a leader that its client did not know yet, `nodes` may omit that leader ([nodes-of-repeated-read.md](nodes-of-repeated-read.md)).
 - One machine snapshot that is restored with its `/dev/shm`, beside a stale paused leader, may form a quorum.
 - With several nodes per machine, 3 of 2,191 random layouts at factor 5 shared a machine needlessly, and 58 missed their byte shares.
-- A leader that loses its state machine before the next maintenance may read damaged spilled entries in `UnappliedLogReader.readLog` or `DurableReplica.listReadableSlices`.
 - Slow DNS lookups of four hosts at once delay a client's other connections.
-- A node that misses an override deletes its pending saved files once it is repaired, although they can be the last copy.
 - `status` does not name an arc whose new owners all start on old disks after a reboot ([lost-move-is-not-reported.md](lost-move-is-not-reported.md)).
 - An idle client holds connections to every member, so many of them could reach a node's limit.
-- At factor 5, the check of a removal still counts a dead zone in `countReplicasPerZone`.
-- An unfinished commit stays in the coordinator's state once its participant has split.
+- `cluster start` refuses an address that a node in another network namespace uses, if it can see that process.
 - Once another program has taken the inodes of the compactions, a compaction of over 16 tables may fail, and restarts then use up the rest.
 - The source of a move that lasts over a day holds a RocksDB snapshot, which delays its erasure.
 - With 14,000 replicas on a node, periodic work takes most of the event loop, and leaderships keep moving under CPU contention.
-- With two slow owners of a root's first partition and many splits, a transaction takes up to 3 s, so a queued batch can time out (2 of 100,000 seeds at 77a4602a).
 
 ## Not tested
 
 - No seeded run combines table damage and log loss; only `DamageAndLogLossTest` does.
 - A finalization beside a paused, leaving node of an earlier release.
+- No fixed seed or scenario reaches `SimulatedCluster.quarantineSingleNodeFork`.
 - `cluster recover` of an earlier release in a mixed cluster was checked only once, without a test ([recover-before-finalization.md](recover-before-finalization.md)).
 - The DNS cache's lifetime of 1 s, against a real name server.
 - Dictionaries in the simulator; only the fault harness has them.

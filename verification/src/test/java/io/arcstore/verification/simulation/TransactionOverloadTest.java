@@ -106,7 +106,7 @@ class TransactionOverloadTest {
     void reusedKeysOfAParticipantOverloadNoOtherBatch() {
         assertRefusalsOverloadNoOtherBatch(ErrorCode.INVALID_REQUEST, (client, id) -> {
             CompletableFuture<ErrorCode> batch = startWrite(client, createKeyedPut(id, "1"), CART_DELETION);
-            var unused = startWrite(client, createKeyedPut(id, "2"));
+            var _ = startWrite(client, createKeyedPut(id, "2"));
             return batch;
         });
     }
