@@ -23,7 +23,9 @@ Release 0.3.0 behaves alike. The same fix does not carry over, and no other was 
 
 **Test.** `TransactionOverloadTest.failedConditionsOverloadNoOtherBatch`, an expected failure.
 
-## Not tested: seeded runs with keyed batches
+## Seeded runs sent no keyed batch
 
-`SimulatedClient.write` sets a key on every operation, so the router refuses each keyed batch of several operations before it is sent. With the key on the first operation only, seeds 1 to 200 passed.
-That correction is not in the project, because it changes the run of every recorded seed.
+`SimulatedClient.write` set a key on every operation, so the router refused each keyed batch of several operations before it was sent: 301 in seeds 1 to 30, and none committed.
+It now sets the key on the first operation, which changes the run of seeds that were recorded before. `SimulationTest` and `LossSimulationTest` require `keyed_batches_committed`.
+
+Each key of a seeded run is unique, so only scripted tests cover a reused key.

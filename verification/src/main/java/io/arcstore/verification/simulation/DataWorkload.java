@@ -129,10 +129,14 @@ final class DataWorkload {
         List<Mutation> mutations = Stream.generate(() -> addCondition(drawMutation(root)))
                 .limit(mutationCount)
                 .toList();
-        Reply<Long> reply = client.write(mutations, random.drawChance(0.15) ? "key-" + valueCount : null);
+        boolean hasKey = random.drawChance(0.15);
+        Reply<Long> reply = client.write(mutations, hasKey ? "key-" + valueCount : null);
         reply.addListener(() -> {
             Long version = reply.findValue();
             if (version != null) {
+                if (hasKey && mutationCount > 1) {
+                    cluster.getEnvironment().coverage().increment("keyed_batches_committed");
+                }
                 mutations.stream()
                         .filter(mutation -> mutation.value() != null)
                         .forEach(mutation -> knownVersions.put(mutation.coordinate(), version));

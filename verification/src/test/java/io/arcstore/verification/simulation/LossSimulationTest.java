@@ -14,6 +14,7 @@ class LossSimulationTest {
             "salvages_under_faults",
             "log_losses_reported",
             "puts_before_gap_checked",
+            "keyed_batches_committed",
             "node_splits",
             "node_cross_arc_writes",
             "node_sealed_scans_skipped");

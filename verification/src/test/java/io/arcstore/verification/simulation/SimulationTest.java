@@ -69,6 +69,7 @@ class SimulationTest {
             "node_leaderless_reads",
             "node_hedged_probes",
             "node_deduplicated_writes",
+            "keyed_batches_committed",
             "node_snapshots_installed",
             "node_snapshots_aborted",
             "node_replicas_deleted",

@@ -82,17 +82,13 @@ public final class SimulatedClient {
         Reply<Long> reply = createReply("write");
         reply.addListener(() -> pending.recordOutcome(
                 toOutcome(reply.findErrorCode()), Objects.requireNonNullElse(reply.findValue(), 0L)));
-        process.getRouter()
-                .write(
-                        mutations.stream()
-                                .map(this::toOperation)
-                                .map(operation -> idempotencyKey == null
-                                        ? operation
-                                        : operation.withIdempotencyKey(idempotencyKey))
-                                .toList(),
-                        timeoutNanos,
-                        reply::succeed,
-                        reply::fail);
+        List<Operation> operations =
+                new ArrayList<>(mutations.stream().map(this::toOperation).toList());
+        if (idempotencyKey != null) {
+            // The router refuses a key on any later operation.
+            operations.set(0, operations.getFirst().withIdempotencyKey(idempotencyKey));
+        }
+        process.getRouter().write(operations, timeoutNanos, reply::succeed, reply::fail);
         return reply;
     }
 
