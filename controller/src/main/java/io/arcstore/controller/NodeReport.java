@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The body of an {@link EncodedReport}.
  *
  * @param replicaCount how many replicas the node holds, led or not
- * @param ledArcs the replicas that lead their arcs
+ * @param ledArcs the replicas that lead their arcs, and those of arcs with neither a leader nor a row
  */
 public record NodeReport(
         long backlogRecords,

@@ -70,8 +70,9 @@ public final class StatusReporter {
     private void sendReport(boolean isPeriodic) {
         Response.NodeStatus status = host.getNodeStatus();
         List<ReplicaStatus> ledArcs = status.replicas().stream()
-                .filter(replica ->
-                        status.nodeId().equals(replica.leader()) && (isPeriodic || isAheadOfTopology(replica)))
+                .filter(replica -> status.nodeId().equals(replica.leader())
+                        ? isPeriodic || isAheadOfTopology(replica)
+                        : isPeriodic && isLeaderlessAndUnplaced(replica))
                 .map(this::omitKnownChildArcs)
                 .toList();
         NodeReport report =
@@ -89,6 +90,12 @@ public final class StatusReporter {
     private boolean isAheadOfTopology(ReplicaStatus replica) {
         Placement placement = host.getTopology().findPlacement(replica.arc().id());
         return placement != null && placement.arc().revision() < replica.arc().revision();
+    }
+
+    /** Such an arc may get no leader before it has a row, without which an owner that has skipped its split opens no replica. */
+    private boolean isLeaderlessAndUnplaced(ReplicaStatus replica) {
+        return replica.leader() == null
+                && host.getTopology().findPlacement(replica.arc().id()) == null;
     }
 
     /** Drops the child arcs of a split that the topology already has. */

@@ -18,6 +18,7 @@ final class FakeArc {
     Usage usage;
     long movedBytes;
     boolean isStalled;
+    boolean isLeaderless;
     private List<Arc> lastSplitChildren = List.of();
 
     FakeArc(Arc descriptor, Usage usage) {
@@ -50,7 +51,7 @@ final class FakeArc {
 
     String findLeader(Set<String> downNodes) {
         List<String> liveVoters = getLiveVoters(downNodes);
-        return liveVoters.size() > descriptor.owners().size() / 2 ? liveVoters.getFirst() : null;
+        return !isLeaderless && liveVoters.size() > descriptor.owners().size() / 2 ? liveVoters.getFirst() : null;
     }
 
     ReplicaStatus getStatus(Set<String> downNodes) {
@@ -61,7 +62,7 @@ final class FakeArc {
                 true,
                 usage,
                 true,
-                getLiveVoters(downNodes),
+                isLeaderless ? List.of() : getLiveVoters(downNodes),
                 List.of(),
                 0,
                 0,

@@ -37,6 +37,21 @@ class LostEpochsTest {
                 .allMatch(topology -> topology.getArcIndex().findContaining(Position.fromHash(2000)) != null);
     }
 
+    /** The other owners of the first child can open a replica, and so elect a leader, only once it has a row. */
+    @Test
+    void topologyGainsALeaderlessChildOfALostSplit() {
+        FakeArc parent = cluster.arcs.get(1L);
+        FakeArc child = splitArc(parent, 2, 2000);
+        splitArc(parent, 3, 1000);
+        child.isLeaderless = true;
+
+        cluster.runForSeconds(10);
+
+        assertThat(cluster.getTopology().getPlacements().stream()
+                        .map(row -> row.arc().id()))
+                .contains(1000L, 2000L);
+    }
+
     @Test
     void overrideUsesNoEpochOrArcIdOfALostOverride() {
         Topology lost = recordOverride(OVERRIDE_MILLIS);
