@@ -158,6 +158,17 @@ public final class RaftLog {
                 : getSlotEntry(membershipIndexes.getLast()).membership();
     }
 
+    /** Returns the latest membership that is known to be committed, or null if neither a state nor such an entry has supplied one. */
+    public @Nullable Membership findCommittedMembership() {
+        Membership committed = baseMembership;
+        for (long index : membershipIndexes) {
+            if (index <= commitIndex) {
+                committed = getSlotEntry(index).membership();
+            }
+        }
+        return committed;
+    }
+
     boolean isAttachedToState() {
         return baseMembership != null;
     }

@@ -12,13 +12,13 @@ import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
-import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse.IntervalContents;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.PeerState;
+import io.arcstore.raft.RaftLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,16 +121,16 @@ final class OwnerCalls {
         });
     }
 
-    /** Such a node keeps its replica until the move ends, which damage can prevent. */
+    /** Such a node keeps its replica until the move ends, which damage can prevent. A suspended replica commits its removal without applying it. */
     private static boolean isFormerOwner(ArcReplica replica, String peerId) {
-        ArcStateMachine machine = replica.findMachine();
+        RaftLog log = replica.getRaft().getLog();
         Placement placement = replica.findPlacement();
-        return machine != null
+        return replica.findMachine() != null
                 && placement != null
-                && !machine.getMembership().getNodeIds().contains(peerId)
-                && !Objects.requireNonNull(replica.getRaft().getLog().getMembership())
+                && !Objects.requireNonNull(log.findCommittedMembership())
                         .getNodeIds()
                         .contains(peerId)
+                && !Objects.requireNonNull(log.getMembership()).getNodeIds().contains(peerId)
                 && !placement.getTargetOwners().contains(peerId);
     }
 

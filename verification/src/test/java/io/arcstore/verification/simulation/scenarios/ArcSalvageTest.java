@@ -260,6 +260,28 @@ class ArcSalvageTest extends DamageScenario {
         assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
     }
 
+    /** The suspended owners commit the membership without n3, but cannot apply it. */
+    @Test
+    void ownerThatIsRemovedAfterTheSuspensionDoesNotBlockASalvage() {
+        stopFlushedNode("n3");
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        damageOrders("n1", 0, 1);
+        damageOrders("n2", 1, 2);
+        assertThat(awaitErrorCode(patchOrders(0, 1))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        operator.requestMove(ARC_ID, List.of("n1", "n2")).awaitValue();
+        cluster.runFor(5 * SECOND);
+        // A new leader sends n3 no entries.
+        restartNodes(List.of("n1", "n2"));
+        cluster.runFor(5 * SECOND);
+        cluster.getNode("n3").start();
+        cluster.runFor(5 * SECOND);
+
+        acceptLoss("n1");
+        awaitRepair();
+
+        assertThat(client.awaitJson(getOrder(1))).isEqualTo("{\"value\":1,\"patched\":true}");
+    }
+
     @Test
     void formerOwnerThatIsBehindSavesTheLastCopyBeforeASalvageEmptiesIt() {
         List<String> targetOwners = moveArcWithoutController();
