@@ -92,6 +92,7 @@ public final class Main {
         } else {
             namedCommands.forEach(commandLine::addSubcommand);
         }
+        BooleanOptions.registerValidation(commandLine);
         return commandLine
                 .setExpandAtFiles(false) // A coordinate can start with '@'.
                 .setCaseInsensitiveEnumValuesAllowed(true)
