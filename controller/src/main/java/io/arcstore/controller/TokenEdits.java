@@ -1,7 +1,9 @@
 package io.arcstore.controller;
 
 import io.arcstore.model.AccessToken;
+import io.arcstore.model.Coordinate;
 import io.arcstore.model.Role;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,6 +12,11 @@ final class TokenEdits {
     private static final int MAX_TOKENS = 1000;
     private static final int MAX_REVOKED_TOKENS = 200;
     private static final int MAX_PREFIXES = 16;
+
+    /** All tokens are in one record, which each change logs and sends whole, outside the memory budgets of a node. */
+    private static final int MAX_TOTAL_PREFIX_BYTES = 2 << 20;
+
+    private static final int SEGMENT_OVERHEAD_BYTES = 32;
 
     private TokenEdits() {}
 
@@ -30,6 +37,10 @@ final class TokenEdits {
             throw AdminEdits.createRefusal("the cluster has " + MAX_TOKENS + " tokens, which is the limit");
         }
         tokens.add(token);
+        // A set from an earlier release can exceed the limit, and must still accept a token without prefixes.
+        if (!token.prefixes().isEmpty()) {
+            validateTotalPrefixSize(tokens);
+        }
         draft.setTokens(tokens);
     }
 
@@ -38,7 +49,9 @@ final class TokenEdits {
         for (AccessToken token : List.copyOf(tokens)) {
             if (token.digest().equals(digest) && !token.isRevoked()) {
                 tokens.remove(token);
-                tokens.add(new AccessToken(token.name(), digest, token.role(), token.prefixes(), true));
+                // One prefix stays, because an empty list stands for all coordinates.
+                List<Coordinate> prefixes = token.prefixes().stream().limit(1).toList();
+                tokens.add(new AccessToken(token.name(), digest, token.role(), prefixes, true));
             }
         }
         List<AccessToken> revoked =
@@ -47,6 +60,20 @@ final class TokenEdits {
             tokens.remove(revoked.getFirst());
         }
         draft.setTokens(tokens);
+    }
+
+    private static void validateTotalPrefixSize(List<AccessToken> tokens) {
+        long byteCount = tokens.stream()
+                .filter(token -> !token.isRevoked())
+                .flatMap(token -> token.prefixes().stream())
+                .flatMap(prefix -> prefix.segments().stream())
+                .mapToLong(segment -> segment.getBytes(StandardCharsets.UTF_8).length + SEGMENT_OVERHEAD_BYTES)
+                .sum();
+        if (byteCount > MAX_TOTAL_PREFIX_BYTES) {
+            throw AdminEdits.createRefusal("the prefixes of all tokens would have " + byteCount + " bytes, including "
+                    + SEGMENT_OVERHEAD_BYTES + " per segment; the limit is " + MAX_TOTAL_PREFIX_BYTES
+                    + "; revoke tokens or use shorter prefixes");
+        }
     }
 
     private static void validateToken(AccessToken token) {
