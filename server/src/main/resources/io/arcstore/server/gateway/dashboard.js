@@ -7,7 +7,7 @@ const MAX_HOT_ROWS = 20;
 const MAX_MOVE_ROWS = 200;
 const MAX_DOCUMENT_CHARACTERS = 20000;
 const MIN_ARC_WIDTH = 0.003;
-const STATES_BY_SEVERITY = ['unreachable', 'conflicted', 'stalled', 'damaged', 'leaderless', 'behind', 'recovering', 'leaving', 'drained', 'up'];
+const STATES_BY_SEVERITY = ['unreachable', 'conflicted', 'stalled', 'damaged', 'leaderless', 'behind', 'recovering', 'leaving', 'disk-full', 'drained', 'up'];
 const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
 
 const getElement = id => document.getElementById(id);
@@ -15,7 +15,8 @@ const compareText = new Intl.Collator('en', {numeric: true}).compare;
 const countFormat = new Intl.NumberFormat('en', {maximumFractionDigits: 0});
 const formatCount = count => (Number.isNaN(count) ? '–' : countFormat.format(count));
 const sumValues = (items, getValue) => items.reduce((total, item) => total + getValue(item), 0);
-const formatState = node => (node.isDrained && node.state !== 'drained' ? `${node.state}, drained` : node.state);
+const formatState = node =>
+  [...new Set([node.state, node.is_disk_full && 'disk-full', node.isDrained && 'drained'])].filter(Boolean).join(', ');
 const getLoad = item => item.readRate + item.writeRate || 0;
 
 const RATE_COLUMNS = [
@@ -92,14 +93,17 @@ function createOwnershipStrip(node) {
 
 function getNodeState(node, status) {
   if (node.is_reachable && node.epoch < status.epoch && node.state !== 'stalled') return 'behind';
+  if (node.state === 'up' && node.is_disk_full) return 'disk-full';
   return node.state === 'up' && node.isDrained ? 'drained' : node.state;
 }
 
 /** Adds rates from two samples. They are NaN in the first sample, and 0 for a counter that is new or was reset. */
 function addRates(items, previousItems, elapsedSeconds, getCounters) {
-  const previousById = new Map(previousItems?.map(item => [item.id, getCounters(item)]));
+  // The counter of an arc combines the lifetime counts of its reporting nodes, so with other nodes it is a new counter.
+  const getKey = item => `${item.id} ${item.reporting_nodes ?? ''}`;
+  const previousByKey = new Map(previousItems?.map(item => [getKey(item), getCounters(item)]));
   for (const item of items) {
-    const getRate = name => Math.max(0, getCounters(item)[name] - previousById.get(item.id)?.[name] || 0) / elapsedSeconds;
+    const getRate = name => Math.max(0, getCounters(item)[name] - previousByKey.get(getKey(item))?.[name] || 0) / elapsedSeconds;
     Object.assign(item, {readRate: getRate('reads'), writeRate: getRate('writes')});
   }
 }

@@ -142,6 +142,45 @@ class DashboardIT {
         assertThat(getTexts("#nodes td span")).containsExactly("unreachable, drained");
     }
 
+    @Test
+    void countsOfAReturningNodeAreNoArcLoad() throws Exception {
+        openDashboard("", "1");
+        // Only the second arc has requests. The first gets the lifetime count of n2 from the second poll on.
+        browser.executeScript("""
+        const fetchOriginal = window.fetch;
+        let pollCount = 0;
+        window.fetch = async (...request) => {
+          const status = await (await fetchOriginal(...request)).json();
+          const hasReturned = ++pollCount > 1;
+          status.arcs = [
+            {...status.arcs[0], id: 1, writes: 0, reads: hasReturned ? 9000 : 0, reporting_nodes: hasReturned ? ['n1', 'n2'] : ['n1']},
+            {...status.arcs[1], id: 2, writes: 0, reads: 100 * pollCount},
+          ];
+          return pollCount > 2 ? new Promise(() => {}) : Response.json(status);
+        };
+        """);
+        submitText("token", TOKEN);
+        awaitText("#arcs td", "[1-9]");
+        assertThat(getTexts("#arcs td:first-child")).containsExactly("2");
+    }
+
+    @Test
+    void nodeWithAFullDiskIsNotShownAsUp() throws Exception {
+        openDashboard("", "1");
+        browser.executeScript("""
+        const fetchOriginal = window.fetch;
+        window.fetch = async (...request) => {
+          const status = await (await fetchOriginal(...request)).json();
+          status.nodes.filter(node => ['n2', arguments[0]].includes(node.id)).forEach(node => node.is_disk_full = true);
+          return Response.json({...status, drained_nodes: []});
+        };
+        """, SyntheticCluster.STALE_NODE);
+        submitText("token", TOKEN);
+        awaitText("#summary", "259 of 260");
+        submitText("filter", "full");
+        assertThat(getTexts("#nodes td span")).containsExactly("behind, disk-full", "disk-full");
+    }
+
     private void openDashboard(String zonePrefix, String document) throws IOException {
         gateway = new Gateway(
                 GatewayOptions.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null),

@@ -47,6 +47,9 @@ public final class ArcFields {
             }
         }
         writer.addString("leader", leader)
+                .addStrings(
+                        "reporting_nodes",
+                        reports.stream().map(ReplicaReport::nodeId).toList())
                 .addLong("stored_bytes", bytesByNode.values().stream().reduce(0L, Math::max))
                 .addLong(
                         "reads",
