@@ -9,6 +9,7 @@ import io.arcstore.model.RootDepths;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.routing.Router;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the owners of a subtree for their descriptors and leaders. It does not wait for the remaining owners of an arc
  * once a majority names one leader, so a paused node does not delay it. The roots of a subtree above the root
- * depth can hash to any arc, so that query lists every arc and waits for every owner.
+ * depth can hash to any arc, so that query lists every arc and waits for every owner. A token with prefixes gets no
+ * status, so it asks each owner only for the leader of each arc.
  */
 final class LocationQuery {
     private final Router router;
@@ -30,8 +32,14 @@ final class LocationQuery {
     private final Interval interval;
     private final Map<String, CompletableFuture<Void>> requestsByNode = new HashMap<>();
     private final Map<String, NodeReport> reportsByNode = new HashMap<>();
+    private final boolean canReadStatus;
+    private final Map<ReplicaKey, CompletableFuture<Void>> probesByReplica = new HashMap<>();
+    private final Map<Long, List<String>> leaderHintsByArc = new HashMap<>();
 
-    LocationQuery(Router router, Duration timeout, String coordinate) {
+    private record ReplicaKey(long arcId, String nodeId) {}
+
+    LocationQuery(Router router, Duration timeout, String coordinate, boolean canReadStatus) {
+        this.canReadStatus = canReadStatus;
         this.router = router;
         this.statusQuery = new StatusQuery(router, timeout);
         RootDepths rootDepths = statusQuery.getTopology().getSettings().rootDepths();
@@ -44,11 +52,11 @@ final class LocationQuery {
         List<Arc> arcs = router.findArcs(interval);
         CompletableFuture<?>[] awaited = arcs.stream()
                 .filter(arc -> !hasMajorityForLeader(arc))
-                .flatMap(arc -> arc.owners().stream())
+                .flatMap(arc -> arc.owners().stream()
+                        .map(statusQuery.getTopology()::findMember)
+                        .filter(Objects::nonNull)
+                        .map(member -> canReadStatus ? requestReport(member) : requestLeaderHint(member, arc.id())))
                 .distinct()
-                .map(statusQuery.getTopology()::findMember)
-                .filter(Objects::nonNull)
-                .map(this::requestReport)
                 .filter(request -> !request.isDone())
                 .toArray(CompletableFuture<?>[]::new);
         if (awaited.length > 0) {
@@ -73,6 +81,13 @@ final class LocationQuery {
                 member.id(), id -> statusQuery.fetchReport(member).thenAccept(this::recordReport));
     }
 
+    private CompletableFuture<Void> requestLeaderHint(Member member, long arcId) {
+        List<String> hints = leaderHintsByArc.computeIfAbsent(arcId, id -> new ArrayList<>());
+        return probesByReplica.computeIfAbsent(
+                new ReplicaKey(arcId, member.id()),
+                key -> statusQuery.fetchLeaderHint(member, arcId).thenAccept(hint -> hint.ifPresent(hints::add)));
+    }
+
     private void recordReport(NodeReport report) {
         reportsByNode.put(report.member().id(), report);
         for (ReplicaStatus replica : report.getReplicas()) {
@@ -88,6 +103,9 @@ final class LocationQuery {
     }
 
     private List<String> listNamedLeaders(Arc arc) {
+        if (!canReadStatus) {
+            return leaderHintsByArc.getOrDefault(arc.id(), List.of());
+        }
         return arc.owners().stream()
                 .map(reportsByNode::get)
                 .filter(Objects::nonNull)

@@ -136,14 +136,18 @@ final class NettyClient implements ArcstoreClient {
         // Outside the prefixes of the token, the redacted arcs would give a wrong answer.
         return CompletableFuture.completedFuture(coordinate)
                 .thenApply(Coordinate::parse)
-                .thenCompose(parsed ->
-                        resolveTokenAsync(options.token(), 1).thenAccept(token -> token.requireSubtree(parsed)))
-                .thenCompose(permitted -> submitQuery(
-                        router -> new LocationQuery(router, options.statusTimeout(), coordinate).findLocation()));
+                .thenCompose(parsed -> resolveTokenAsync(options.token(), 1).thenCompose(token -> {
+                    token.requireSubtree(parsed);
+                    boolean canReadStatus = token.prefixes().isEmpty();
+                    return submitQuery(
+                            router -> new LocationQuery(router, options.statusTimeout(), coordinate, canReadStatus)
+                                    .findLocation());
+                }));
     }
 
     @Override
     public CompletableFuture<AccessToken> resolveTokenAsync(String token, long minEpoch) {
+        Objects.requireNonNull(token, "token");
         return submitCall((router, call) ->
                 router.resolveToken(token, minEpoch, readTimeoutNanos, call::setResult, call::setFailure));
     }
@@ -165,6 +169,8 @@ final class NettyClient implements ArcstoreClient {
 
     @Override
     public CompletableFuture<Response> callNodeAsync(String node, Request request, Duration timeout) {
+        Objects.requireNonNull(node, "node");
+        Objects.requireNonNull(request, "request");
         boolean isRead = request instanceof BackupRequest.ReadCapturedArc
                 || request instanceof Request.Read
                 || request instanceof Request.TentativeRead;
@@ -175,17 +181,20 @@ final class NettyClient implements ArcstoreClient {
 
     @Override
     public CompletableFuture<Response> callControllerAsync(ControllerRequest request, Duration timeout) {
+        Objects.requireNonNull(request, "request");
         return submitCall((router, call) -> router.callController(request, timeout.toNanos(), call::setResult));
     }
 
     @Override
     public List<CapturedArc> captureInterval(Interval interval, boolean isRetained) {
+        Objects.requireNonNull(interval, "interval");
         return Futures.await(() -> submitCall((router, call) ->
                 router.captureInterval(interval, isRetained, 0, readTimeoutNanos, call::setResult, call::setFailure)));
     }
 
     @Override
     public List<CapturedArc> advanceVersions(Interval interval, long minVersion) {
+        Objects.requireNonNull(interval, "interval");
         return Futures.await(() -> submitCall((router, call) -> router.captureInterval(
                 interval, false, minVersion, options.writeTimeout().toNanos(), call::setResult, call::setFailure)));
     }

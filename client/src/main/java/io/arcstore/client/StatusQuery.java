@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -94,6 +95,14 @@ final class StatusQuery {
                                 : null));
     }
 
+    /** Yields the leader of {@code arcId} that {@code member} reaches, if any. A token with prefixes may ask this too. */
+    CompletableFuture<Optional<String>> fetchLeaderHint(Member member, long arcId) {
+        return callNode(member.id(), new Request.Probe(arcId, null, /* isLeaderQuery= */ true))
+                .thenApply(response -> response instanceof Response.ProbeResult result
+                        ? Optional.ofNullable(result.leaderHint())
+                        : Optional.empty());
+    }
+
     private boolean isFromMember(Response.NodeStatus status, Member member) {
         return status.nodeId().equals(member.id())
                 && (status.clusterId() == null || getTopology().getClusterId().equals(status.clusterId()));
@@ -108,9 +117,9 @@ final class StatusQuery {
                         topology, reports.stream().map(CompletableFuture::join).toList()));
     }
 
-    private CompletableFuture<Response> callNode(String address, Request request) {
+    private CompletableFuture<Response> callNode(String node, Request request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        queuedCalls.add(() -> router.callNode(address, request, timeoutNanos, result -> {
+        queuedCalls.add(() -> router.callNode(node, request, timeoutNanos, result -> {
             activeCallCount--;
             startQueuedCalls();
             response.complete(result);

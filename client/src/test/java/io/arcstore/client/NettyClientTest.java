@@ -11,6 +11,8 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.RequestFrame;
+import io.arcstore.routing.Operation;
+import io.arcstore.routing.Subring;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -96,6 +99,26 @@ class NettyClientTest {
             node.writeResponse(node.readRequest(), DONE);
             assertThat(call.join()).isEqualTo(DONE);
         }
+    }
+
+    @Test
+    @SuppressWarnings("NullAway")
+    void nullArgumentsAreRefusedBeforeTheCallStarts() {
+        byte[] json = {'1'};
+        assertNullRefused("coordinate", () -> client.putAsync(null, json));
+        assertNullRefused("json", () -> client.putAsync("users/1", null));
+        assertNullRefused("kind", () -> client.writeAsync(new Operation(null, "users/1", json, 1, null)));
+        assertNullRefused("path", () -> client.readAsync("users/1", List.of(Subring.of(null))));
+        assertNullRefused("token", () -> client.resolveTokenAsync(null, 0));
+        assertNullRefused("node", () -> client.callNodeAsync(null, REQUEST, TIMEOUT));
+        assertNullRefused("request", () -> client.callNodeAsync(address, null, TIMEOUT));
+        assertNullRefused("request", () -> client.callControllerAsync(null, TIMEOUT));
+        assertNullRefused("interval", () -> client.captureInterval(null, false));
+        assertNullRefused("interval", () -> client.advanceVersions(null, 1));
+    }
+
+    private static void assertNullRefused(String parameterName, Supplier<?> call) {
+        assertThatThrownBy(call::get).isInstanceOf(NullPointerException.class).hasMessage(parameterName);
     }
 
     @Test

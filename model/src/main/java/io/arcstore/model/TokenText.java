@@ -48,6 +48,11 @@ public final class TokenText {
         return SECRET_FORMAT.matcher(text).matches();
     }
 
+    /** Returns whether {@code text} has the form of an issued token. */
+    public static boolean isIssuedToken(String text) {
+        return FORMAT.matcher(text).matches();
+    }
+
     /** Returns the epoch in {@code text}, or throws UNAUTHENTICATED. */
     public static long parseEpoch(String text) {
         Matcher matcher = FORMAT.matcher(text);

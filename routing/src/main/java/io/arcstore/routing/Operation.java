@@ -3,6 +3,7 @@ package io.arcstore.routing;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Mutation;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,12 @@ public record Operation(
         long expectedVersion,
         @Nullable String idempotencyKey) {
     private static final byte[] NO_JSON = {};
+
+    public Operation {
+        Objects.requireNonNull(kind, "kind");
+        Objects.requireNonNull(coordinate, "coordinate");
+        Objects.requireNonNull(json, "json");
+    }
 
     public static Operation put(String coordinate, byte[] json) {
         return new Operation(Mutation.Kind.PUT, coordinate, json, Mutation.ANY_VERSION, null);

@@ -1,6 +1,7 @@
 package io.arcstore.routing;
 
 import io.arcstore.model.Limits;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,10 @@ public record Subring(
         @Nullable String cursor) {
     public static final int DEFAULT_DEPTH = 1;
     public static final int DEFAULT_LIMIT = 100;
+
+    public Subring {
+        Objects.requireNonNull(path, "path");
+    }
 
     /** Selects the document at {@code path} and its first 100 children. */
     public static Subring of(String path) {

@@ -42,7 +42,11 @@ public final class TokenCommand {
     abstract static class Subcommand extends AdminCommand {
         private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(5);
 
-        static List<AccessToken> fetchTokens(ArcstoreClient client) {
+        final List<AccessToken> fetchTokens(ArcstoreClient client) throws IOException {
+            // Any other token gets a topology without tokens, which would look like an empty list.
+            client.resolveTokenAsync(cluster.toClientOptions().token(), 0)
+                    .join()
+                    .requireRole(Role.ADMIN);
             return ControllerCalls.fetchLatestTopology(client).getCluster().tokens().stream()
                     .filter(token -> !token.isRevoked())
                     .toList();
@@ -171,10 +175,6 @@ public final class TokenCommand {
     static final class ListTokens extends Subcommand {
         @Override
         int runCommand(ArcstoreClient client) throws IOException {
-            // Any other token gets a topology without tokens, which would look like an empty list.
-            client.resolveTokenAsync(cluster.toClientOptions().token(), 0)
-                    .join()
-                    .requireRole(Role.ADMIN);
             List<AccessToken> tokens = fetchTokens(client);
             Table table = new Table("NAME", "ROLE", "PREFIXES");
             tokens.forEach(token -> table.addRow(

@@ -1,5 +1,6 @@
 package io.arcstore.cli.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import io.arcstore.cli.CommandResult;
@@ -41,6 +42,8 @@ class GatewayTokenIT {
                 Files.writeString(tokenFile, newToken);
 
                 awaitLogLine(directory, "The gateway uses its new token");
+                assertThat(http.sendRequest("GET", "/v1/documents/users/1", "").body())
+                        .contains("UNAUTHENTICATED", "accepts a root token only if it runs with that token");
             } finally {
                 gateway.destroyForcibly().onExit().join();
             }

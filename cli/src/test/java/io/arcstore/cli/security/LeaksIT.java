@@ -100,6 +100,26 @@ class LeaksIT {
                 .contains("\"id\":" + root.locate("tenants/a").arcs().getFirst().id() + ",");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"users", "users/1", "sellers/7/customers"})
+    void locateUnderAPrefixNamesTheLeaders(String prefix) throws IOException {
+        try (ArcstoreClient client = connect(createToken("--prefix=" + prefix))) {
+            TestCluster.waitUntil(
+                    "locate names a leader of each arc",
+                    () -> client.locate(prefix).arcs().stream()
+                            .allMatch(
+                                    arc -> arc.leader() != null && arc.owners().contains(arc.leader())));
+        }
+    }
+
+    @Test
+    void revocationWithoutTheAdminRoleIsForbidden() throws IOException {
+        cluster.run("token", "create", "leaked", "--role=write").requireSuccess();
+        Path tokenFile = Files.writeString(directory.resolve("writer.token"), createToken());
+
+        cluster.run("token", "revoke", "leaked", "--token-file=" + tokenFile).requireFailure(1, "FORBIDDEN");
+    }
+
     @Test
     void nodeDoesNotRouteByAnotherRoot() throws IOException {
         Position other = encodePath("tenants/b/customers/secret-25");

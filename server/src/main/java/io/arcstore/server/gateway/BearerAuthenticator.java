@@ -51,6 +51,11 @@ final class BearerAuthenticator {
         }
         // During a rotation two root tokens are valid. A gateway with a lesser token offers no way to guess either.
         boolean isRootToken = TokenText.isGeneratedRootToken(text) && TokenText.isGeneratedRootToken(ownToken);
+        if (!isRootToken && !TokenText.isIssuedToken(text)) {
+            throw new ArcstoreException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "the token is not one from 'arcstore token create'; a gateway accepts a root token only if it runs with that token");
+        }
         return (isRootToken ? client.resolveTokenAsync(text, 1) : resolveIssuedToken(text))
                 .exceptionally(BearerAuthenticator::throwWithoutAddresses)
                 .thenApply(token -> new AuthorizedClient(client, token));
