@@ -44,5 +44,5 @@ tests:
         exp_alerts:
           - exp_labels: {job: arcstore, instance: n1, severity: warning}
             exp_annotations:
-              summary: "n1 found damaged or differing data within a day, or has a quarantined store. Check its disk, and run 'arcstore cluster scrub'."
+              summary: "n1 found damaged or differing data within a day, or has a quarantined store. Check its disk, run 'arcstore cluster scrub', and look for files in its directory saved/."
       - {eval_time: 20m, alertname: ArcstoreDamageFound, exp_alerts: []}

@@ -30,7 +30,7 @@ groups:
         expr: increase(arcstore_damage_detections_total[1d]) > 0 or increase(arcstore_damaged_files_total[1d]) > 0 or increase(arcstore_checksum_mismatches_total[1d]) > 0 or (arcstore_damage_detections_total + arcstore_damaged_files_total > 0 and time() - process_start_time_seconds < 86400) or arcstore_quarantine_directories > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} found damaged or differing data within a day, or has a quarantined store. Check its disk, and run 'arcstore cluster scrub'."
+          summary: "{{ $labels.instance }} found damaged or differing data within a day, or has a quarantined store. Check its disk, run 'arcstore cluster scrub', and look for files in its directory saved/."
       - alert: ArcstoreSlowReads
         expr: histogram_quantile(0.99, sum by (le, instance) (rate(arcstore_request_duration_seconds_bucket{operation="read"}[5m]))) > 0.015
         for: 10m

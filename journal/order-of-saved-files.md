@@ -58,7 +58,7 @@ A salvage saves the later mutations of a deleted subtree. Distinct names also ke
 
 **Rejected.** Keeping them only after a known override. The topology records neither a salvage nor `--accept-log-loss` alone, and a replica that has moved away leaves no state to ask.
 
-**Cost.** After log damage beyond parity, an operator must delete the files, and until then they keep deleted text. In 1,000 seeds without such damage, no node had any.
+**Cost.** After log damage beyond parity, an operator must delete the files, and until then they keep deleted text. The log names them, and `ArcstoreDamageFound` points to the directory; `status` does not show them. In 1,000 seeds without such damage, no node had any.
 
 **Tests.** `PendingSavedFilesTest`. The planted bug `DROP_DISCONNECTED_WRITES` now skips the save, since no deletion is left to run early.
 
