@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 /**
  * Whether a member takes part in all its arcs. Its readiness probe, its metrics and the cluster's status all show this.
  *
- * @param recoveringReplicaCount the owned arcs in which it does not vote: also the controller's, but none that a move is copying
+ * @param recoveringReplicaCount the owned arcs in which it does not vote: also the controller's and those that are moving away, but none that a move is copying to it
  * @param leaderlessReplicaCount the owned arcs in which it reaches no leader, also those of which it has no replica
  * @param hasHistoryConflict whether it serves no document because another history conflicts with its own
  */
@@ -23,9 +23,15 @@ public record NodeReadiness(
                 .collect(Collectors.toSet());
         Set<Long> reportedArcIds =
                 status.replicas().stream().map(replica -> replica.arc().id()).collect(Collectors.toSet());
+        // A replica applies its own removal before the topology shows it.
+        Set<Long> releasedArcIds = status.replicas().stream()
+                .filter(replica -> !replica.arc().owners().contains(nodeId))
+                .map(replica -> replica.arc().id())
+                .collect(Collectors.toSet());
         List<Long> recoveringArcIds = topology.getPlacements().stream()
                 .filter(row -> row.arc().owners().contains(nodeId)
-                        && row.getTargetOwners().contains(nodeId))
+                        && (row.getTargetOwners().contains(nodeId)
+                                || !releasedArcIds.contains(row.arc().id())))
                 .map(row -> row.arc().id())
                 .filter(arcId -> !votingArcIds.contains(arcId))
                 .toList();

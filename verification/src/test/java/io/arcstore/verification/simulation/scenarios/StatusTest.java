@@ -11,6 +11,7 @@ import io.arcstore.protocol.NodeReadiness;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.StopSafety;
 import io.arcstore.server.gateway.json.StatusSummary;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import java.util.List;
@@ -41,6 +42,38 @@ class StatusTest extends Scenario {
 
         assertThat(computeReadiness("n3").isReady()).isFalse();
         assertThat(describeState("n3")).isEqualTo("stalled");
+    }
+
+    @Test
+    void ownerWithoutAVoteIsNotReadyWhileItsArcMovesAway() {
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
+        operator.requestMove(ARC_ID, List.of("n1", "n2", "n4")).awaitValue();
+        cluster.runFor(2 * SECOND);
+        assertThat(computeReadiness("n3").isReady()).isTrue();
+
+        restartNodes(List.of("n3"), () -> cluster.getNode("n3").restoreDisk(DiskImage.EMPTY));
+        cluster.runFor(3 * SECOND);
+
+        List<Response.NodeStatus> statuses = fetchClusterStatus().getNodeStatuses();
+        assertThat(StopSafety.check(cluster.getTopology(), statuses, List.of("n2"))
+                        .arcIdsWithoutMajority())
+                .contains(ARC_ID);
+        assertThat(computeReadiness("n3").isReady()).as("the readiness of n3").isFalse();
+    }
+
+    @Test
+    void sourceOfAMoveStaysReady() {
+        operator.requestMove(ARC_ID, List.of("n1", "n2", "n4")).awaitValue();
+
+        for (int step = 0; step < 1000; step++) {
+            assertThat(computeReadiness("n3").isReady())
+                    .as("the readiness at step %d", step)
+                    .isTrue();
+            cluster.runFor(SECOND / 1000);
+        }
+        assertThat(fetchStatus("n3").replicas())
+                .noneMatch(replica -> replica.arc().id() == ARC_ID);
     }
 
     @Test
