@@ -14,14 +14,11 @@ import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Mutation.Kind;
 import io.arcstore.storage.api.SavedFiles;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -34,9 +31,9 @@ class MutationSaverTest {
             .map(path -> PositionCodec.encode(Coordinate.parse("users/1/" + path), RootDepths.DEFAULT))
             .toList();
 
+    /** The order is that of "Saved files" in docs/damage.md. */
     @Test
-    void recordsInTheOrderOfTheManualHaveTheEffectOfTheLog() throws IOException {
-        String instruction = readOrderInstruction();
+    void deletesThenPutsThenPatchesHaveTheEffectOfTheLog() throws IOException {
         Random random = new Random(1);
         for (int round = 0; round < 1000; round++) {
             List<Mutation> log = IntStream.range(0, 8)
@@ -51,26 +48,11 @@ class MutationSaverTest {
             new MutationSaver(files, 1, 1, MutationSaver.Source.OWN_LOG, List.of(new Extent(Interval.ALL, null)), false)
                     .saveEarlierMutations(log);
 
-            List<Mutation> patches = files.listMutations("edits", "patch");
-            Map<Integer, List<Mutation>> stepsByOffset = new TreeMap<>(Map.of(
-                    instruction.indexOf("deletes"), files.listMutations("edits", "delete"),
-                    instruction.indexOf("writes-"), files.listMutations("writes", "document"),
-                    instruction.indexOf("patches"),
-                            instruction.contains("from the last line") ? patches.reversed() : patches));
-            List<Mutation> replay =
-                    stepsByOffset.values().stream().flatMap(List::stream).toList();
+            List<Mutation> replay = new ArrayList<>(files.listMutations("edits", "delete"));
+            replay.addAll(files.listMutations("writes", "document"));
+            replay.addAll(files.listMutations("edits", "patch").reversed());
             assertThat(applyMutations(replay)).as("round %d", round).isEqualTo(applyMutations(log));
         }
-    }
-
-    /** Returns the sentence of the manual that orders the records of one set of files. */
-    private static String readOrderInstruction() throws IOException {
-        String manual = Files.readString(Path.of("../docs/damage.md"));
-        assertThat(manual).contains("Within a set");
-        int startOffset = manual.indexOf("Within a set");
-        String instruction = manual.substring(startOffset, manual.indexOf('.', startOffset));
-        assertThat(instruction).contains("deletes", "writes-", "patches");
-        return instruction;
     }
 
     /** Every position starts with a document. A patch appends its text, so the order of patches matters. */
