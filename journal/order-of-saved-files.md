@@ -8,7 +8,7 @@
 
 **Fix.** Both now give the order deletes, puts, patches. The files are unchanged.
 
-**Test.** `MutationSaverTest` reads that order from the manual, and replays random logs in it.
+**Test.** `MutationSaverTest` replays random logs in that order. It checks the files, not the manual: a version that parsed the manual's sentence depended on its wording.
 
 ## That order held only within one set of files
 
@@ -61,6 +61,18 @@ A salvage saves the later mutations of a deleted subtree. Distinct names also ke
 **Cost.** After log damage beyond parity, an operator must delete the files, and until then they keep deleted text. The log names them, and `ArcstoreDamageFound` points to the directory; `status` does not show them. In 1,000 seeds without such damage, no node had any.
 
 **Tests.** `PendingSavedFilesTest`. The planted bug `DROP_DISCONNECTED_WRITES` now skips the save, since no deletion is left to run early.
+
+## Open: a failed save is not repeated before the repair
+
+**Found by** a review, and confirmed in the simulator and by an independent tester on real processes. It takes a log gap beyond parity, a failed save such as on a full disk, and an override that the node misses.
+The node logs an error. The other owners then repair it, and the last copy of the writes after the gap is gone, even if space returns and the node restarts.
+
+**Cause.** `DisconnectedWrites` repeats a failed save only at a restart or an override. `DurableReplica` lists the entries, and holds back checkpoints, only until the repair.
+
+**Considered, not built.** Holding back checkpoints until a save succeeds keeps the log from shrinking on the very disk that is full. Delaying the repair leaves the arc a replica short.
+Either also needs a retry that removes its partial files, and the first a durable mark of the unsaved entries.
+
+**Test.** `PendingSavedFilesTest.saveThatFailsUntilTheRepairIsRepeated` is an expected failure.
 
 ## The saver did not know a recent split
 

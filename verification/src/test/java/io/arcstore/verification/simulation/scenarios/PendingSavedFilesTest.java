@@ -3,6 +3,7 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.ScrubRequest;
@@ -21,6 +22,32 @@ class PendingSavedFilesTest extends DamageScenario {
 
     @Test
     void ownerThatMissesAnAcceptedLogLossKeepsItsFiles() {
+        acceptLogLossWithoutThirdOwner();
+        healCluster();
+        awaitRepairOfThirdOwner();
+
+        assertThat(listSavedValues("n3")).contains(NEW_VALUE);
+    }
+
+    @Test
+    @ExpectedFailure("the saved values after the repair")
+    void saveThatFailsUntilTheRepairIsRepeated() {
+        cluster.getNode("n3").getSavedFiles().setFailing(true);
+        acceptLogLossWithoutThirdOwner();
+        healCluster();
+        cluster.runFor(30 * SECOND);
+        assertThat(cluster.getNode("n3").getSavedFiles().getFailedWriteCount()).isPositive();
+
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+        restartNodes(List.of("n3"));
+        awaitRepairOfThirdOwner();
+
+        assertThat(listSavedValues("n3"))
+                .as("the saved values after the repair")
+                .contains(NEW_VALUE);
+    }
+
+    private void acceptLogLossWithoutThirdOwner() {
         Map<String, Integer> startIndexes = countLogRecords(OWNERS);
         int gapEndIndex = writeAroundGapEnd();
         Map<String, Integer> endIndexes = new TreeMap<>(countLogRecords(OTHER_OWNERS));
@@ -35,10 +62,6 @@ class PendingSavedFilesTest extends DamageScenario {
                 .filter(nodeId -> !nodeId.equals("n3"))
                 .forEach(nodeId -> callNode(nodeId, new Request.DeclareNodesLost(List.of("n3"), true)));
         cluster.runFor(5 * SECOND);
-        healCluster();
-        awaitRepairOfThirdOwner();
-
-        assertThat(listSavedValues("n3")).contains(NEW_VALUE);
     }
 
     @Test
