@@ -9,10 +9,13 @@
 **Fix.** `ZoneSeparation` compares the separation that the members allow before and after a removal, without the failed ones. A member has failed if it has been down for the rebuild delay, or is silent and in no arc, since a failover restarts that delay.
 A failed member still cannot be removed while the replicas of a leaving one wait for its zone. The error names the way out: add a node, or stop the zone's nodes and wait for the rebuild.
 
+An independent tester found two more faults. A running replacement without arcs counted as failed until a new leader of the controller had its first report; `ControllerSession` now delays a removal until such a member has reported or is down.
+A failed member still counted towards the replication factor, so the removal of a live one was accepted and never completed; `AdminEdits.removeNodes` now refuses it.
+
 **Test.** `ZoneRemovalTest`.
 
 **Cost.** A zone that has been down for the rebuild delay can now be removed. A running node that is alone in its zone must still be stopped first, which leaves its arcs without that copy until the rebuild.
-The removal of a zone's last live node is refused beside a failed one, where it used to wait.
+The removal of a zone's last live node is refused beside a failed one, where it used to wait. After a failover, a removal beside a silent member without arcs waits for four report intervals, about 4 s.
 
 ## Failed attempts
 

@@ -129,6 +129,12 @@ final class AdminEdits {
         }
         ZoneSeparation.validateRemoval(
                 topology.getCluster().members(), members, failedNodeIds, replicationFactor, prefix);
+        long liveCount = countLiveStayingNodes(members, failedNodeIds);
+        if (liveCount < replicationFactor
+                && liveCount < countLiveStayingNodes(topology.getCluster().members(), failedNodeIds)) {
+            throw createRefusal(prefix + "running nodes: " + liveCount + " for a replication factor of "
+                    + replicationFactor + "; start a stopped node or add a node first");
+        }
     }
 
     private static void replaceNode(
@@ -158,6 +164,12 @@ final class AdminEdits {
 
     private static long countStayingNodes(List<Member> members) {
         return members.stream().filter(member -> !member.isLeaving()).count();
+    }
+
+    private static long countLiveStayingNodes(List<Member> members, Set<String> failedNodeIds) {
+        return members.stream()
+                .filter(member -> !member.isLeaving() && !failedNodeIds.contains(member.id()))
+                .count();
     }
 
     private static boolean isRemoved(Topology topology, String nodeId) {

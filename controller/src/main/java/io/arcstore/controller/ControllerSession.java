@@ -19,6 +19,8 @@ final class ControllerSession {
     /** Less than the 3 s between idle ticks. The only owner of a restored controller waits 5 s for this query. */
     private static final long DOWN_MEMBER_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long REMOVAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final ControllerHost host;
     private final StatusRelay statusRelay;
     private final TopologyWriter writer;
@@ -66,9 +68,7 @@ final class ControllerSession {
                 commitEdit(draft -> TokenEdits.createToken(draft, create.token()), responder);
             case ControllerRequest.RevokeToken revoke ->
                 commitEdit(draft -> TokenEdits.revokeToken(draft, revoke.digest()), responder);
-            case ControllerRequest.ChangeMembers change
-            when change.isDryRun() -> previews.previewChange(change.change(), responder);
-            case ControllerRequest.ChangeMembers change -> commitEdit(draft -> changeMembers(draft, change), responder);
+            case ControllerRequest.ChangeMembers change -> submitMemberChange(change, responder);
             case ControllerRequest.ChangeSettings change ->
                 commitEdit(draft -> changeSettings(draft, change), responder);
             case ControllerRequest.FinalizeUpgrade upgrade ->
@@ -122,12 +122,27 @@ final class ControllerSession {
                 .forEach(member -> host.sendMessage(member.id(), new PeerMessage.TopologyQuery(topology.getEpoch())));
     }
 
+    /** Delays a removal while it would count a member as failed whose first report to this leader may still arrive. */
+    private void submitMemberChange(ControllerRequest.ChangeMembers request, Consumer<Response> responder) {
+        boolean isRemoval = request.change() instanceof ControllerRequest.RemoveNodes
+                || request.change() instanceof ControllerRequest.ReplaceNode;
+        if (isRemoval
+                && isLeading()
+                && rebalancer.findFailedNodeIds().stream().anyMatch(nodeId -> !reports.isDown(nodeId, 0))) {
+            host.getScheduler().schedule(REMOVAL_RETRY_DELAY_NANOS, () -> submitMemberChange(request, responder));
+        } else if (request.isDryRun()) {
+            previews.previewChange(request.change(), responder);
+        } else {
+            commitEdit(draft -> changeMembers(draft, request), responder);
+        }
+    }
+
     private void changeMembers(TopologyDraft draft, ControllerRequest.ChangeMembers request) {
         AdminEdits.changeMembers(draft, request.change(), rebalancer::findFailedNodeIds);
         boolean hasEffect = !draft.isEmpty();
         fenceEdit(draft, request.epoch());
         if (hasEffect) {
-            rebalancer.onMemberChange(request.change());
+            rebalancer.onMemberChange(request.change(), draft);
         }
     }
 

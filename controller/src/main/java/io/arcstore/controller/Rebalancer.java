@@ -65,15 +65,17 @@ final class Rebalancer {
         lastExactNanos = nextPlanNanos;
     }
 
-    void onMemberChange(ControllerRequest.MemberChange change) {
+    void onMemberChange(ControllerRequest.MemberChange change, TopologyDraft draft) {
         nextPlanNanos = getNanos() + (change instanceof ControllerRequest.AddNodes ? JOIN_WINDOW_NANOS : 0);
         if (change instanceof ControllerRequest.ReplaceNode replacement) {
             replacements.removeIf(earlier -> earlier.oldNodeId().equals(replacement.oldNodeId())
                     || host.getTopology().findMember(earlier.oldNodeId()) == null);
             replacements.add(replacement);
-        } else if (change instanceof ControllerRequest.AddNodes add
-                && !host.getTopology().getCluster().canRecordJoiningNodes()) {
-            add.members().forEach(member -> unrecordedJoiningNodeIds.add(member.id()));
+        }
+        if (!host.getTopology().getCluster().canRecordJoiningNodes()) {
+            draft.getCluster().members().stream()
+                    .filter(draft::isAddedOrReweighted)
+                    .forEach(member -> unrecordedJoiningNodeIds.add(member.id()));
         }
     }
 

@@ -126,11 +126,17 @@ final class TopologyDraft {
         if (base.getCluster().canRecordJoiningNodes()) {
             joiningNodeIds = newMembers.stream()
                     .filter(member -> !member.isLeaving())
+                    .filter(member -> joiningNodeIds.contains(member.id()) || isAddedOrReweighted(member))
                     .map(Member::id)
-                    .filter(nodeId -> joiningNodeIds.contains(nodeId) || base.findMember(nodeId) == null)
                     .toList();
         }
         members = List.copyOf(newMembers);
+    }
+
+    /** Returns whether the base topology lacks {@code member} or has it with another weight. */
+    boolean isAddedOrReweighted(Member member) {
+        Member previous = base.findMember(member.id());
+        return previous == null || member.weight() != previous.weight();
     }
 
     void setTokens(List<AccessToken> newTokens) {

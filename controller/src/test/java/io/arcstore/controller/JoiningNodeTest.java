@@ -11,6 +11,8 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.wire.FormatVersions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a growth counts as complete while a member is down. */
 class JoiningNodeTest {
@@ -139,6 +141,24 @@ class JoiningNodeTest {
 
         assertThat(cluster.getStoredBytes("n7")).isPositive();
         assertThat(cluster.getStoredBytes("n3")).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "2, false", "0.5, true"})
+    void backlogIsZeroOnlyOnceAReweightedNodeThatWasDownHasItsShare(double weight, boolean isFinalized) {
+        if (!isFinalized) {
+            undoFinalization();
+        }
+        cluster.downNodes.add("n6");
+        cluster.runForSeconds(20);
+        cluster.changeMembers(new ControllerRequest.SetWeight("n6", weight));
+        cluster.runForSeconds(60);
+
+        cluster.downNodes.clear();
+        cluster.runUntilBacklogIsZero();
+
+        assertThat(cluster.getStoredBytes("n6"))
+                .isCloseTo((long) (6 * 60 * FakeCluster.ARC_BYTES * weight / (5 + weight)), withinPercentage(10));
     }
 
     private void undoFinalization() {

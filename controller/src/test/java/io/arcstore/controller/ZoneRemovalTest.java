@@ -2,6 +2,7 @@ package io.arcstore.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Member;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerRequest.AddNodes;
 import io.arcstore.protocol.ControllerRequest.RemoveNodes;
@@ -137,6 +138,7 @@ class ZoneRemovalTest {
     void failedNodeThatALeavingZoneWaitsForBlocksOnlyItsOwnRemoval() {
         FakeCluster zoned = new FakeCluster(4, 4);
         zoned.addNode("n5");
+        zoned.addNode("n6");
         zoned.call(new ControllerRequest.ChangeSettings(null, null, 60_000L));
         zoned.runUntilBacklogIsZero();
         zoned.downNodes.add("n4");
@@ -151,6 +153,34 @@ class ZoneRemovalTest {
                         error -> assertThat(error.message()).contains("too few zones"));
         assertThat(zoned.changeMembers(removal)).isNotInstanceOf(Response.ErrorResponse.class);
         assertThat(zoned.changeMembers(new RemoveNodes(List.of("n5")))).isNotInstanceOf(Response.ErrorResponse.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyRunningNodeReplacesAnotherJustAfterAFailover(boolean isDryRun) {
+        FakeCluster zoned = new FakeCluster(3, 3);
+        zoned.changeMembers(new AddNodes(null, List.of(new Member("n4", "n4:7401", "z2", "n4", 0.001, false))));
+        zoned.runUntilBacklogIsZero();
+        assertThat(zoned.getTopology().getPlacements())
+                .noneMatch(row -> row.getInvolvedNodes().contains("n4"));
+        zoned.failOver();
+
+        assertThat(zoned.call(new ControllerRequest.ChangeMembers(new ReplaceNode("n3", "n4"), isDryRun)))
+                .isNotInstanceOf(Response.ErrorResponse.class);
+    }
+
+    @Test
+    void failedNodeDoesNotCountTowardsTheReplicationFactor() {
+        FakeCluster cluster = new FakeCluster(4, 1);
+        cluster.call(new ControllerRequest.ChangeSettings(null, null, 60_000L));
+        failNode(cluster, "n4");
+
+        assertThat(cluster.changeMembers(new RemoveNodes(List.of("n3"))))
+                .isInstanceOfSatisfying(
+                        Response.ErrorResponse.class,
+                        error -> assertThat(error.message()).contains("too few running nodes: 2"));
+        assertThat(cluster.changeMembers(new RemoveNodes(List.of("n4")))).isNotInstanceOf(Response.ErrorResponse.class);
+        cluster.runUntil(() -> cluster.getTopology().findMember("n4") == null);
     }
 
     /** Stops a node, and waits until its replicas are rebuilt. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainedNodeIds the nodes named by the drain in force; empty when the cluster is not draining
  * @param isRebalancing set by a change of the members, until the planner finds nothing left to move
  * @param removedAddresses the address of each removed member, except for those that release 0.1.0 removed
- * @param joiningNodeIds the staying members that have joined since {@code isRebalancing} was set
+ * @param joiningNodeIds the staying members that have joined or changed their weight since {@code isRebalancing} was set
  */
 public record ClusterState(
         long updatedEpoch,
