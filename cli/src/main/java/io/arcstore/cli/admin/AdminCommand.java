@@ -3,12 +3,15 @@ package io.arcstore.cli.admin;
 import io.arcstore.cli.cluster.LocalCluster;
 import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.options.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 
 /** A command that connects first, so that it reports an unreachable cluster before its own longer timeouts. */
@@ -19,11 +22,19 @@ abstract class AdminCommand implements Callable<Integer> {
     @Mixin
     final OutputOptions output = new OutputOptions();
 
+    private @Nullable ClientOptions clientOptions;
+
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        try (ArcstoreClient client = ArcstoreClient.connect(cluster.toClientOptions())) {
+        clientOptions = cluster.toClientOptions();
+        try (ArcstoreClient client = ArcstoreClient.connect(clientOptions)) {
             return runCommand(client);
         }
+    }
+
+    /** Returns the token of the client, without a second read of its file, which can be a pipe. */
+    final String getToken() {
+        return Objects.requireNonNull(clientOptions).token();
     }
 
     /** Returns the exit code. */

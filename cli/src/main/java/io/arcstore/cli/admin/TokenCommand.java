@@ -42,11 +42,9 @@ public final class TokenCommand {
     abstract static class Subcommand extends AdminCommand {
         private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(5);
 
-        final List<AccessToken> fetchTokens(ArcstoreClient client) throws IOException {
+        final List<AccessToken> fetchTokens(ArcstoreClient client) {
             // Any other token gets a topology without tokens, which would look like an empty list.
-            client.resolveTokenAsync(cluster.toClientOptions().token(), 0)
-                    .join()
-                    .requireRole(Role.ADMIN);
+            client.resolveTokenAsync(getToken(), 0).join().requireRole(Role.ADMIN);
             return ControllerCalls.fetchLatestTopology(client).getCluster().tokens().stream()
                     .filter(token -> !token.isRevoked())
                     .toList();
@@ -207,8 +205,7 @@ public final class TokenCommand {
                     .findFirst()
                     .orElseThrow(() -> new ArcstoreException(
                             ErrorCode.NOT_FOUND, "no token that 'arcstore token list' shows is named '" + name + "'"));
-            if (token.digest()
-                    .equals(TokenText.computeDigest(cluster.toClientOptions().token()))) {
+            if (token.digest().equals(TokenText.computeDigest(getToken()))) {
                 throw new ArcstoreException(
                         ErrorCode.INVALID_REQUEST,
                         "token '" + name + "' cannot confirm its own revocation; use another admin token");

@@ -56,6 +56,25 @@ class CommandOutputIT {
         cluster.run("put", "users/5", "1", "--token-file", file).requireSuccess();
     }
 
+    @Test
+    void tokenIsRevokedWithAnAdminTokenFromAPipe() throws IOException {
+        cluster.run("token", "create", "leaked", "--role=read").requireSuccess();
+        ProcessBuilder builder =
+                cluster.createBuilder(TestCluster.LAUNCHER, "token", "revoke", "leaked", "--token-file", "/dev/stdin");
+        builder.command()
+                .addAll(
+                        0,
+                        List.of(
+                                "bash",
+                                "-c",
+                                "echo \"$0\" | \"$@\"",
+                                cluster.getFile().token()));
+
+        CommandResult.run(builder).requireSuccess();
+
+        assertThat(cluster.run("token", "list").requireSuccess()).doesNotContain("leaked");
+    }
+
     /** If descriptor 1 is closed, the JVM opens a file of the JDK in this way. */
     @Test
     void readOnlyStandardOutputKeepsItsPermissions() throws IOException {
