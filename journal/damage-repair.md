@@ -84,8 +84,8 @@ The case remains possible if a block rots within the suspension of both other ow
 
 The barrier only narrowed the case: seeds 57320, 65742 and 81927 had a follower that was suspended without the leader knowing. So the first option was built after all, with the state just after the split (`SplitSnapshots`).
 A transfer ends there, and the replica starts the child arcs on its own documents. If a salvage has invalidated the snapshot, only the positions that the skipped entries wrote are marked.
-With damage forced into every seed that has faults, none of 40,000 lost data. **Open:** the state is in memory, so a restart of the source brings back the loss (seed 4704, 1 of 100,000).
-It would have to be stored until every owner has the child arcs.
+With damage forced into every seed that has faults, none of 40,000 lost data. But the state was in memory, so a restart of the source brought back the loss (seed 4704, 1 of 100,000).
+[Retained ranges](last-copies.md) have closed that.
 
 A review then found four faults that those seeds had not. The child arcs now acknowledge nothing before the store is flushed. Positions of the parent are marked only if the source is intact.
 A reported divergence releases the snapshots, and a late reply leaves running child arcs alone. None of the four has a scripted scenario yet.

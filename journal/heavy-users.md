@@ -92,7 +92,7 @@ An earlier run, of 51dbc58 with less inlining in the nodes and the gateway, had 
 - Puts of 4 MiB as the first heavy user still give a p99 of 15 to 28 ms. Eight arrive at once, all are validated twice before the pacer holds them, and each of three leaders starts one at once.
   A rate that starts low, and that also covers validation, was not built.
 - The heavy user pays more than it must on a large machine, because the rates are constants. Merging the waiting patches of one document would serve all 200 patchers.
-- Hedged copies of a long scan run to their end on the other owners. A client cannot cancel a request.
+- Hedged copies of a long scan run on the other owners until the call ends, when the client [cancels them](abandoned-reads-keep-running.md).
 - A client of 0.2.0 has one connection, so its own pages still wait behind its large replies.
 - Backups use the second connection, but no byte rate.
 - `scripts/faults overload` still fails, and none of these changes addresses it. One run, with the nodes on two cores and the clients on three, had a peak of 70,276 calls/s and kept 57% of it at five times that rate.

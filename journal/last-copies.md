@@ -53,7 +53,8 @@ Only a replica in a rebuild and its unopened child arcs are now excused, and onl
 
 - An installation deletes the old documents after the last chunk, but up to 2 s before the new ones are durable. A crash in between leaves that node without a copy; the source had a whole one moments earlier.
 - A replica that is rebuilt before the store has marked its damage can be rebuilt a second time.
-- An arc whose every replica is lost does not continue from retained ranges. They can only be saved, and imported into another cluster.
+
+Closed since: an arc whose every replica is lost [is created again from a retained range](arcs-without-a-state.md).
 
 ## A replayed write after an accepted loss
 

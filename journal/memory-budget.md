@@ -87,6 +87,6 @@ a lone slow client after 3 s, which an existing test caught. A connection now ge
 ## What remains
 
 - The native side is a measured budget, not a proof: the sum of all worst cases exceeds it at 512m.
-- A client hedges a slow large read to all three owners, and nothing cancels the other two.
+- A client hedges a slow large read to all three owners, and [cancels the other two](abandoned-reads-keep-running.md) only when the call has ended.
 - A small page waits for a large result that is ahead of it on the same socket.
 - A client or gateway can be receiving one frame of 16 MiB from each node at once.

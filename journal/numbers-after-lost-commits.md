@@ -47,7 +47,7 @@ a coordinator runs one at a time. It covers a rewound coordinator and a rewound 
 
 Format version 6. A recovered partition serves its root only once the coordinator arc has a leader. An aborted transaction now also voids cached seals.
 
-## Open
+## Limits of an override
 
 Earlier releases cannot apply the entry, so an override [needs the finalization](recover-before-finalization.md).
 
