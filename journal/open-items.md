@@ -16,6 +16,7 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 - With 100 clients and all nodes on one overloaded machine, a kill and return gave a p99 of 0.4 to 6 s.
 - `scripts/faults overload` fails its own check, as on 0.2.0. It needs a run on an idle machine ([node-overload.md](node-overload.md)).
 - On nodes that are short of CPU, 9 to 20% of write attempts first go to an owner that does not lead.
+- Further causes of slow pages: [warm-up](code-warm-up.md#open), [the first split](giant-roots.md#open), [a kill](owner-scoring.md#open), and [late starts of large writes](large-write-queue.md#open).
 
 ## Cost
 
@@ -35,11 +36,13 @@ Known misses and findings that nobody has fixed, beside the README's [known issu
 
 None is confirmed.
 
-- One machine snapshot that is restored with its `/dev/shm`, beside a stale paused leader, may form a quorum.
 - With several nodes per machine, 3 of 2,191 random layouts at factor 5 shared a machine needlessly, and 58 missed their byte shares.
 - Slow DNS lookups of four hosts at once delay a client's other connections.
+- A surviving child of a split that its parent has also lost may block the rows of another lost split ([leaderless-child-of-a-lost-split.md](leaderless-child-of-a-lost-split.md)).
+- A node that was rebuilt elsewhere and returned during a drain once let `cluster wait` and `resume` succeed with two replicas of each arc in one zone.
+- After a power cut, `status` can show evidence of old disks for a few seconds, and suggest `cluster recover`.
+- `ArcstoreMigrationStalled` can miss a move that keeps starting over beside deletes. No alert uses `disk_stalled`.
 - `status` does not name an arc whose new owners all start on old disks after a reboot ([lost-move-is-not-reported.md](lost-move-is-not-reported.md)).
-- An idle client holds connections to every member, so many of them could reach a node's limit.
 - `cluster start` refuses an address that a node in another network namespace uses, if it can see that process.
 - Once another program has taken the inodes of the compactions, a compaction of over 16 tables may fail, and restarts then use up the rest.
 - The source of a move that lasts over a day holds a RocksDB snapshot, which delays its erasure.
@@ -48,8 +51,8 @@ None is confirmed.
 ## Not tested
 
 - No seeded run combines table damage and log loss; only `DamageAndLogLossTest` does.
-- A finalization beside a paused, leaving node of an earlier release.
 - No fixed seed or scenario reaches `SimulatedCluster.quarantineSingleNodeFork`.
+- Seeded runs never reuse an idempotency key.
 - `cluster recover` of an earlier release in a mixed cluster was checked only once, without a test ([recover-before-finalization.md](recover-before-finalization.md)).
 - The DNS cache's lifetime of 1 s, against a real name server.
 - Dictionaries in the simulator; only the fault harness has them.
