@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.NodeReadiness;
@@ -60,6 +61,25 @@ class StatusTest extends Scenario {
                         .arcIdsWithoutMajority())
                 .contains(ARC_ID);
         assertThat(computeReadiness("n3").isReady()).as("the readiness of n3").isFalse();
+    }
+
+    @Test
+    void leaderCanStopWhileItsFollowersReachEachOther() {
+        assertThat(isSafeToStop("n1")).isTrue();
+
+        assertWriteSucceedsAfterKilling("n1");
+    }
+
+    @Test
+    @ExpectedFailure("the error of the write without n1")
+    void leaderCannotStopWhileItsFollowersArePartitioned() {
+        partitionHosts(List.of("n2"), List.of("n3"));
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        cluster.runFor(DEMOTION_NANOS + 5 * SECOND);
+
+        if (isSafeToStop("n1")) {
+            assertWriteSucceedsAfterKilling("n1");
+        }
     }
 
     @Test
@@ -130,6 +150,19 @@ class StatusTest extends Scenario {
         cluster.runFor(30 * SECOND);
 
         assertThat(sumBacklogMetrics()).isPositive();
+    }
+
+    private boolean isSafeToStop(String nodeId) {
+        return StopSafety.check(cluster.getTopology(), fetchClusterStatus().getNodeStatuses(), List.of(nodeId))
+                .isSafe();
+    }
+
+    private void assertWriteSucceedsAfterKilling(String nodeId) {
+        cluster.getNode(nodeId).kill();
+        client.setTimeout(30 * SECOND);
+        assertThat(awaitErrorCode(client.put(PROFILE, NEW_VALUE)))
+                .as("the error of the write without %s", nodeId)
+                .isNull();
     }
 
     private long sumBacklogMetrics() {
