@@ -23,3 +23,12 @@ Each row names two executions in which every running process has the same files,
 
 A clock does not help, since an outage can have any length. Only state outside the cluster would, or an operator's confirmation of every such restart, which gives up
 recovery after a power cut and service with a minority down. `RolledBackDisksTest` keeps the first two as expected failures.
+
+## Open: one machine snapshot and an owner that was down
+
+**Found by** an independent tester, with real processes. n1 is killed. n2 is stopped at time T, copied with its `/dev/shm`, and restarted. n2 and n3 acknowledge writes.
+Then n3 is paused, n2 goes back to T, and n1 and n2 start. They serve old documents. After n3 returned, a third of the writes stayed lost, and the cluster did not heal.
+
+**n1 and n2 cannot detect it.** In a second execution, n2 stays down from T, nothing is written, n3 is paused, and n1 and n2 start at the same moment as in the first.
+n1 has received nothing since its kill in either, n2 has the state of T in both, and n3 is silent in both. The second is a majority whose processes restarted on the same boot,
+which [must serve](../docs/guarantees.md). So the first serves too. Deleting the watermark of n2 is the only input that differs, and the manual asks for it.
