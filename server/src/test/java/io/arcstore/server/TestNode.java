@@ -36,8 +36,13 @@ public final class TestNode {
     }
 
     public TestNode(Member member, Path dataDirectory, List<String> seeds, String rootToken) {
-        address = member.address();
-        runner = createRunner(member, dataDirectory, seeds, rootToken);
+        this(member.address(), createRunner(member, dataDirectory, seeds, rootToken), rootToken);
+    }
+
+    /** {@code address} is the one on which {@code runner} listens. */
+    TestNode(String address, NodeRunner runner, String rootToken) {
+        this.address = address;
+        this.runner = runner;
         termination = new FutureTask<>(() -> {
             runner.runNode();
             return true;
@@ -78,6 +83,12 @@ public final class TestNode {
 
     public Response sendRequest(Request request) {
         return client.callNode(address, request, TIMEOUT);
+    }
+
+    /** Waits until the node ends by itself. */
+    void awaitExit() throws InterruptedException, ExecutionException {
+        client.close();
+        termination.get();
     }
 
     public void stopNode() throws InterruptedException, ExecutionException {

@@ -1,0 +1,161 @@
+package io.arcstore.server;
+
+import static io.arcstore.server.TestNode.TIMEOUT;
+import static io.arcstore.server.TestNode.TOKEN;
+import static io.arcstore.server.TestNode.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arcstore.client.Addresses;
+import io.arcstore.model.Arc;
+import io.arcstore.model.History;
+import io.arcstore.model.Member;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
+import io.arcstore.protocol.wire.Codec;
+import io.arcstore.server.net.NodeConfiguration;
+import io.arcstore.server.security.NodeCredentials;
+import io.arcstore.storage.log.SharedMemoryFile;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A removed node runs a fork on a copy of its disk. A proxy in front of the valid node drops the first reports of that fork. */
+@Timeout(value = 180, unit = TimeUnit.SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LostForkReportTest {
+    /** Each of the two confirmations of the rival causes a report. */
+    private static final int DROPPED_REPORT_COUNT = 2;
+
+    /** Tests the bytes of one read, in ISO 8859-1. The proxy closes the connection at a match. */
+    private volatile Predicate<String> dropFilter = _ -> false;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void clientOfTheForkDoesNotStopTheValidNode() throws Exception {
+        List<Member> members = TestNodes.createMembers(3);
+        Member removed = members.get(0);
+        Member proxied = members.get(1);
+        String listenAddress = members.get(2).address();
+        TestNodes nodes = new TestNodes(directory);
+        String clusterId = nodes.getClusterId("current");
+        nodes.createCluster("current", List.of(removed), TOKEN);
+        nodes.getNode(removed).getClient().put("users/1", new byte[] {'1'});
+        nodes.stopNode(removed);
+        assertThat(new ProcessBuilder("cp", "-a", "current", "copy")
+                        .directory(directory.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+        nodes.startNode("current", removed, List.of(), TOKEN);
+
+        try (ServerSocket proxy = new ServerSocket()) {
+            proxy.bind(Addresses.resolveAddress(proxied.address()));
+            Thread.ofVirtual().start(() -> acceptConnections(proxy, listenAddress));
+            TestNode valid = startNode(proxied, listenAddress, removed);
+            try {
+                removeNode(valid, proxied, removed);
+                nodes.stopNode(removed);
+                Files.deleteIfExists(new SharedMemoryFile(Path.of("/dev/shm"), removed.id()).getFile(clusterId));
+                dropFilter = _ -> true;
+                TestNode fork = new TestNode(removed, directory.resolve("copy/n1"), List.of());
+                fork.getClient().put("users/1", new byte[] {'2'});
+                History history = fork.getClient().fetchTopology().getHistory();
+                String report = new String(
+                        Codec.of(Request.class)
+                                .encode(new Request.ReportHistory(clusterId, history, null, /* isSuperseded= */ true)),
+                        ISO_8859_1);
+                AtomicInteger reportCount = new AtomicInteger();
+
+                dropFilter = bytes -> bytes.contains(report) && reportCount.incrementAndGet() <= DROPPED_REPORT_COUNT;
+                assertThatThrownBy(fork::awaitExit).hasMessageContaining("was removed from the cluster");
+                assertThat(directory.resolve("copy/n1")).isDirectoryContaining("glob:**/quarantine-*");
+                valid.sendRequest(new Request.ReportHistory(clusterId, history)).requireType(Response.Done.class);
+
+                Response.NodeStatus status =
+                        valid.sendRequest(new Request.GetNodeStatus()).requireType(Response.NodeStatus.class);
+                assertThat(status.stalenessEvidence().describeAgainst(status.epoch()))
+                        .isEmpty();
+                assertThat(valid.getClient().get("users/1").orElseThrow().getJson())
+                        .containsExactly('1');
+                assertThat(reportCount).hasValueGreaterThan(DROPPED_REPORT_COUNT);
+            } finally {
+                valid.stopNode();
+                nodes.stopAll();
+            }
+        }
+    }
+
+    private TestNode startNode(Member member, String listenAddress, Member seed) {
+        NodeConfiguration configuration = new NodeConfiguration(
+                member,
+                Addresses.resolveAddress(listenAddress),
+                directory.resolve("current").resolve(member.id()),
+                List.of(seed.address()),
+                new NodeCredentials(List.of(TOKEN), null),
+                256 << 20);
+        return new TestNode(listenAddress, new NodeRunner(configuration), TOKEN);
+    }
+
+    private static void removeNode(TestNode node, Member remaining, Member removed) {
+        waitUntil(() -> node.sendRequest(new Request.GetTopology(0)) instanceof Response.TopologyResult);
+        ControllerRequest removal = new ControllerRequest.ChangeMembers(
+                new ControllerRequest.RemoveNodes(List.of(removed.id())), /* isDryRun= */ false);
+        assertThat(node.getClient().callController(removal, TIMEOUT)).isNotInstanceOf(Response.ErrorResponse.class);
+        waitUntil(() -> node.getClient().fetchTopology().findMember(removed.id()) == null);
+        assertThat(node.getClient()
+                        .fetchTopology()
+                        .getPlacement(Arc.CONTROLLER_ID)
+                        .getInvolvedNodes())
+                .containsExactly(remaining.id());
+    }
+
+    private void acceptConnections(ServerSocket proxy, String backendAddress) {
+        while (!proxy.isClosed()) {
+            try {
+                Socket client = proxy.accept();
+                Thread.ofVirtual().start(() -> forwardConnection(client, backendAddress));
+            } catch (IOException _) {
+                // The test has closed the proxy.
+            }
+        }
+    }
+
+    private void forwardConnection(Socket client, String backendAddress) {
+        try (client;
+                Socket backend = new Socket()) {
+            backend.connect(Addresses.resolveAddress(backendAddress));
+            Thread.ofVirtual().start(() -> forwardBytes(backend, client));
+            forwardBytes(client, backend);
+        } catch (IOException _) {
+            // The backend does not listen yet, so the client reconnects.
+        }
+    }
+
+    private void forwardBytes(Socket source, Socket destination) {
+        byte[] buffer = new byte[1 << 16];
+        try (source;
+                destination) {
+            destination.setTcpNoDelay(true);
+            for (int count = source.getInputStream().read(buffer);
+                    count > 0 && !dropFilter.test(new String(buffer, 0, count, ISO_8859_1));
+                    count = source.getInputStream().read(buffer)) {
+                destination.getOutputStream().write(buffer, 0, count);
+            }
+        } catch (IOException _) {
+            // The other direction has closed both sockets.
+        }
+    }
+}
