@@ -32,3 +32,18 @@ Then n3 is paused, n2 goes back to T, and n1 and n2 start. They serve old docume
 **n1 and n2 cannot detect it.** In a second execution, n2 stays down from T, nothing is written, n3 is paused, and n1 and n2 start at the same moment as in the first.
 n1 has received nothing since its kill in either, n2 has the state of T in both, and n3 is silent in both. The second is a majority whose processes restarted on the same boot,
 which [must serve](../docs/guarantees.md). So the first serves too. Deleting the watermark of n2 is the only input that differs, and the manual asks for it.
+
+**n3 does not repair it.** It proves the rollback of n2, which quarantines its stores. But n1 has entries of a later term by then, so n1 leads and rebuilds n2.
+n3 ignores the appends that contradict its committed entries, as it does those of a deposed leader. A fix may exist. These attempts ran in the simulator, with 60 writes before the restore,
+and with and without 60 writes to the fork:
+
+| Attempt | Result |
+|---|---|
+| None | All 60 earlier writes are lost. |
+| A follower that sees such a contradiction starts a new term. | All are lost. n3 cannot win with its earlier log, and deposes leaders over 3,000 times. |
+| n3 stops, or saves its replica, at that contradiction. | Not built: with writes to the fork, the same check never fired. Equal terms can also [hide it](forked-histories.md#a-watermark-that-went-back-too). |
+| n1 quarantines its stores too. | All 60 return, and 58 writes to the fork leave the cluster. But n3 has no proof against n1. In a larger cluster, the peers of the restored node together hold every copy of other arcs. |
+
+A fix needs each arc to record which processes elected its leaders, and a way to discard one replica whose entries depend on a refused process. That changes stored formats and elections, and was too uncertain for this release.
+
+**Tests.** Expected failures in `RolledBackDisksTest`: `oneMachineSnapshotAndAnOwnerThatWasDownServeNoOldDocument` and `witnessOfOneMachineSnapshotRestoresTheAcknowledgedWrite`.

@@ -13,6 +13,7 @@ import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.Environment;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rolls back a majority of three nodes while the topology stays the same, so that no epoch shows it. */
+/** Rolls back some or all of three nodes while the topology stays the same, so that no epoch shows it. */
 class RolledBackDisksTest {
     private static final String PROFILE = "users/1/profile";
 
@@ -181,6 +182,48 @@ class RolledBackDisksTest {
         cluster.getNodes().forEach(SimulatedNode::cutPower);
 
         startAndAssertUnavailable();
+    }
+
+    @Test
+    @ExpectedFailure("a read from the past")
+    void oneMachineSnapshotAndAnOwnerThatWasDownServeNoOldDocument() {
+        restoreOneMachineWhileItsWitnessIsPaused();
+
+        startAndAssertUnavailable();
+    }
+
+    @Test
+    @ExpectedFailure("the document after the return of the witness")
+    void witnessOfOneMachineSnapshotRestoresTheAcknowledgedWrite() {
+        restoreOneMachineWhileItsWitnessIsPaused();
+        Set<SimulatedNode> accusedNodes = new LinkedHashSet<>();
+        for (SimulatedNode node : cluster.getNodes()) {
+            node.getProcess().getEndpoint().getRollbackDetector().setRollbackListener(_ -> accusedNodes.add(node));
+        }
+        cluster.runFor(20 * SECOND);
+
+        cluster.getNode("n3").setPaused(false);
+        cluster.runFor(SECOND);
+        assertThat(accusedNodes).contains(cluster.getNode("n2"));
+        accusedNodes.forEach(node -> node.restoreDisk(DiskImage.EMPTY));
+        accusedNodes.forEach(SimulatedNode::start);
+        cluster.runFor(30 * SECOND);
+
+        assertThat(cluster.createClient().awaitJson(PROFILE))
+                .as("the document after the return of the witness")
+                .isEqualTo("\"new\"");
+    }
+
+    /** Only n3 keeps the write of "new", because n1 is down during it and n2 is restored. */
+    private void restoreOneMachineWhileItsWitnessIsPaused() {
+        cluster.getNode("n1").kill();
+        Runnable restoration = cluster.getNode("n2").killAndSnapshotMachine();
+        cluster.getNode("n2").start();
+        putProfile("\"new\"");
+        cluster.getNode("n3").setPaused(true);
+        restoration.run();
+        cluster.getNode("n1").start();
+        cluster.getNode("n2").start();
     }
 
     private List<Runnable> snapshotMachines() {
