@@ -6,6 +6,6 @@
 
 **Fix.** The poll of every 5 s asks a random member. A second tester showed that it still skipped every member whose connection had once closed, as in a rolling restart. It now also pings one of those.
 
-**Cost.** An idle client eventually connects to every member, as a busy one does: at most one new connection per I/O thread in 5 s.
+**Cost.** A [short connection](idle-clients-exhaust-connections.md) per I/O thread in 5 s.
 
 **Test.** `TopologyPollTest`.

@@ -126,6 +126,14 @@ final class ClientLoop implements SystemClockScheduler, RequestSender {
         }
     }
 
+    @Override
+    public void releaseConnection(String address) {
+        NodeConnection connection = connections.get(address);
+        if (connection != null) {
+            connection.closeSocket();
+        }
+    }
+
     /** Any thread may call this method. */
     @Override
     public void defer(Runnable task) {

@@ -242,7 +242,8 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    private void closeSocket() {
+    /** Closes the connection without a report to the router. */
+    void closeSocket() {
         isClosed = true;
         onClosed.run();
         if (channel != null) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
 import io.arcstore.model.Release;
+import io.arcstore.model.planner.InitialPlacement;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Hello;
@@ -175,6 +178,19 @@ class NettyClientTest {
         try (ScriptedSocket node = acceptConnection()) {
             node.writeResponse(node.readRequest(), DONE);
             assertThatThrownBy(call::join).hasCauseInstanceOf(IllegalStateException.class);
+        }
+    }
+
+    @Test
+    void connectionOfATopologyPollClosesAfterItsResponse() throws IOException {
+        Response topology = new Response.TopologyResult(InitialPlacement.create(
+                "cluster",
+                ClusterSettings.DEFAULT.withReplicationFactor(1),
+                List.of(new Member("n1", address, "z1", "m1", 1, false))));
+        try (ScriptedSocket node = acceptConnection()) {
+            node.writeResponse(node.readRequest(), topology);
+
+            assertThat(node.socket().getInputStream().read()).isEqualTo(-1);
         }
     }
 

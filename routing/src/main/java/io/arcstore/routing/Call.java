@@ -20,6 +20,9 @@ abstract class Call {
     long sequenceNumber;
     boolean isFinished;
 
+    /** Whether the call was started by {@link Dispatcher#startPoll}. */
+    boolean isPoll;
+
     Call(Dispatcher dispatcher, long timeoutNanos) {
         this(dispatcher, dispatcher.getNanos(), timeoutNanos);
     }

@@ -57,17 +57,43 @@ final class ClusterMonitor {
     void pollTopology(long timeoutNanos) {
         List<Peer> peers = orderPeers(false);
         Topology known = table.findTopology();
-        if (known != null) {
-            Set<String> addresses =
-                    known.getCluster().members().stream().map(Member::address).collect(Collectors.toSet());
-            peers.removeIf(peer -> !addresses.contains(peer.address));
+        if (known == null) {
+            pollAnyPeer(peers, timeoutNanos);
+            return;
         }
+        Set<String> addresses =
+                known.getCluster().members().stream().map(Member::address).collect(Collectors.toSet());
+        peers.removeIf(peer -> !addresses.contains(peer.address));
         // A peer counts as down until it answers, and an idle router has no call that would ask it.
         peers.stream()
+                .skip(1)
                 .filter(peer -> peer.isDown() || peer.isSilent())
                 .findFirst()
-                .ifPresent(peer -> ping(peer, dispatcher.getNanos()));
-        dispatcher.start(new TopologyCall(dispatcher, table, this, peers, timeoutNanos, topology -> {}, failure -> {}));
+                .ifPresent(peer -> pollPeer(peer, timeoutNanos, () -> {}));
+        // No hedge: a connected node would always answer before the handshake of a slow link has ended.
+        peers.stream()
+                .findFirst()
+                .ifPresent(peer -> pollPeer(peer, timeoutNanos, () -> {
+                    Collections.rotate(peers, -1);
+                    pollAnyPeer(peers, timeoutNanos);
+                }));
+    }
+
+    private void pollPeer(Peer peer, long timeoutNanos, Runnable onFailure) {
+        dispatcher.startPoll(new DirectCall(dispatcher, peer, table.createTopologyRequest(), timeoutNanos, response -> {
+            if (response instanceof Response.TopologyResult result) {
+                acceptDelta(peer, result.delta());
+                if (peer.mismatchReason == null) {
+                    return;
+                }
+            }
+            onFailure.run();
+        }));
+    }
+
+    private void pollAnyPeer(List<Peer> peers, long timeoutNanos) {
+        dispatcher.startPoll(
+                new TopologyCall(dispatcher, table, this, peers, timeoutNanos, topology -> {}, failure -> {}));
     }
 
     /** After a refusal, most of the answers decide: one node may have missed a rotation, or a revocation. */
@@ -206,7 +232,7 @@ final class ClusterMonitor {
             Request report = signed != null && signed.history().epoch() >= known.getEpoch()
                     ? new Request.ReportHistory(signed.clusterId(), signed.history(), signed.signature())
                     : new Request.ReportHistory(known.getClusterId(), known.getHistory());
-            dispatcher.start(new DirectCall(dispatcher, peer, report, PING_TIMEOUT_NANOS, response -> {}));
+            dispatcher.startPoll(new DirectCall(dispatcher, peer, report, PING_TIMEOUT_NANOS, response -> {}));
         }
     }
 

@@ -7,10 +7,12 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -36,6 +38,9 @@ final class Dispatcher {
     private final NavigableSet<Call> waitingCalls = new TreeSet<>(Call::compareWakeOrder);
 
     private final Queue<Call> dueCalls = new ArrayDeque<>();
+
+    /** The peers whose connections a poll has opened. */
+    private final Set<Peer> polledPeers = new LinkedHashSet<>();
 
     private long callCount;
     private long nextCallId;
@@ -81,6 +86,12 @@ final class Dispatcher {
         advance(call, nowNanos);
     }
 
+    /** Starts {@code call}, and releases the connections that only such calls have used once they have ended. */
+    void startPoll(Call call) {
+        call.isPoll = true;
+        start(call);
+    }
+
     /** Returns whether the timer is waking calls. Only then have all responses that have arrived been delivered. */
     boolean isSweeping() {
         return isSweeping;
@@ -101,6 +112,11 @@ final class Dispatcher {
         call.pendingAttempts.add(attempt);
         int queueLength = peer.queue.addAttempt();
         attempt.queueLength = arc == null ? QueueEstimate.UNSAMPLED : queueLength;
+        if (!call.isPoll) {
+            peer.isConnectionRetained = true;
+        } else if (!peer.isConnectionRetained) {
+            polledPeers.add(peer);
+        }
         sender.send(peer.address, peer.nodeId, attempt.callId, request);
     }
 
@@ -119,6 +135,23 @@ final class Dispatcher {
         abandonAttempts(call);
         waitingCalls.remove(call);
         call.isFinished = true;
+        if (call.isPoll && !polledPeers.isEmpty() && !isClosed) {
+            // Deferred, because the callback of the poll may send another request.
+            scheduler.defer(this::releasePollConnections);
+        }
+    }
+
+    private void releasePollConnections() {
+        for (Peer peer : List.copyOf(polledPeers)) {
+            if (peer.isConnectionRetained) {
+                polledPeers.remove(peer);
+            } else if (listAttempts(peer.address).isEmpty()) {
+                polledPeers.remove(peer);
+                removeAbandonedAttempts(peer.address);
+                peer.onConnectionReleased();
+                sender.releaseConnection(peer.address);
+            }
+        }
     }
 
     @Nullable
@@ -166,17 +199,25 @@ final class Dispatcher {
     }
 
     void onDisconnected(String address, List<Long> unsentCallIds) {
+        removeAbandonedAttempts(address);
+        // Listed first, because an attempt that a callback starts uses the next connection.
+        List<Attempt> affected = listAttempts(address);
+        unsentCallIds.forEach(callId -> onFailure(callId, false));
+        affected.forEach(attempt -> onFailure(attempt.callId, true));
+    }
+
+    private List<Attempt> listAttempts(String address) {
+        return attempts.values().stream()
+                .filter(attempt -> attempt.peer.address.equals(address))
+                .toList();
+    }
+
+    private void removeAbandonedAttempts(String address) {
         abandonedAttempts.entrySet().stream()
                 .filter(entry -> entry.getValue().peer().address.equals(address))
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::removeAbandoned);
-        // Listed first, because an attempt that a callback starts uses the next connection.
-        List<Attempt> affected = attempts.values().stream()
-                .filter(attempt -> attempt.peer.address.equals(address))
-                .toList();
-        unsentCallIds.forEach(callId -> onFailure(callId, false));
-        affected.forEach(attempt -> onFailure(attempt.callId, true));
     }
 
     /** Aborts every active call, and every call that starts later. */

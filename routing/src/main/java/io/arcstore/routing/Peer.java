@@ -48,6 +48,9 @@ final class Peer {
     /** Whether its score has turned a read away since its last ping. Pings then keep the score current. */
     boolean isAvoided;
 
+    /** Whether a call other than a poll has used the current connection, which then stays open. */
+    boolean isConnectionRetained;
+
     private long lastAnswerNanos = -1;
     private long newestAnsweredSentNanos = -1;
     private long lastTimelyAnswerNanos = -1;
@@ -83,6 +86,11 @@ final class Peer {
             lastTimelyAnswerNanos = nowNanos;
             isStalled = false;
         }
+    }
+
+    /** The peer is no longer connected, and its health is unchanged. */
+    void onConnectionReleased() {
+        lastAnswerNanos = -1;
     }
 
     void markDown(long nowNanos) {

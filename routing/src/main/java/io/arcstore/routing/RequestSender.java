@@ -14,4 +14,7 @@ import org.jspecify.annotations.Nullable;
 public interface RequestSender {
     /** Sends {@code request} to {@code address}. {@code nodeId} is null unless the address is that of a known member. */
     void send(String address, @Nullable String nodeId, long callId, Request request);
+
+    /** Closes the connection to {@code address} without reporting it. No call awaits a response on it. The default keeps it. */
+    default void releaseConnection(String address) {}
 }

@@ -124,6 +124,7 @@ public final class Router {
         Peer peer = table.getPeer(address);
         peer.markDown(dispatcher.getNanos());
         peer.disconnectReason = reason;
+        peer.isConnectionRetained = false;
         dispatcher.onDisconnected(address, unsentCallIds);
     }
 

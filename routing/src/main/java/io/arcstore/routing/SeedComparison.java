@@ -59,7 +59,7 @@ final class SeedComparison {
             return;
         }
         for (Peer seed : List.copyOf(pendingSeeds)) {
-            dispatcher.start(new DirectCall(
+            dispatcher.startPoll(new DirectCall(
                     dispatcher,
                     seed,
                     new Request.GetTopology(0),
