@@ -108,14 +108,22 @@ class NettyClientTest {
     @SuppressWarnings("NullAway")
     void nullArgumentsAreRefusedBeforeTheCallStarts() {
         byte[] json = {'1'};
-        assertNullRefused("coordinate", () -> client.putAsync(null, json));
-        assertNullRefused("json", () -> client.putAsync("users/1", null));
-        assertNullRefused("kind", () -> client.writeAsync(new Operation(null, "users/1", json, 1, null)));
-        assertNullRefused("path", () -> client.readAsync("users/1", List.of(Subring.of(null))));
-        assertNullRefused("token", () -> client.resolveTokenAsync(null, 0));
-        assertNullRefused("node", () -> client.callNodeAsync(null, REQUEST, TIMEOUT));
-        assertNullRefused("request", () -> client.callNodeAsync(address, null, TIMEOUT));
-        assertNullRefused("request", () -> client.callControllerAsync(null, TIMEOUT));
+        assertNullRefused("coordinate", () -> client.putAsync(null, json).join());
+        assertNullRefused("json", () -> client.putAsync("users/1", null).join());
+        assertNullRefused(
+                "kind",
+                () -> client.writeAsync(new Operation(null, "users/1", json, 1, null))
+                        .join());
+        assertNullRefused(
+                "path",
+                () -> client.readAsync("users/1", List.of(Subring.of(null))).join());
+        assertNullRefused("token", () -> client.resolveTokenAsync(null, 0).join());
+        assertNullRefused(
+                "node", () -> client.callNodeAsync(null, REQUEST, TIMEOUT).join());
+        assertNullRefused(
+                "request", () -> client.callNodeAsync(address, null, TIMEOUT).join());
+        assertNullRefused(
+                "request", () -> client.callControllerAsync(null, TIMEOUT).join());
         assertNullRefused("interval", () -> client.captureInterval(null, false));
         assertNullRefused("interval", () -> client.advanceVersions(null, 1));
     }
