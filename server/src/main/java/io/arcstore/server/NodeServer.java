@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,10 +145,24 @@ final class NodeServer implements AutoCloseable {
                 && topology.getCluster()
                         .removedNodeIds()
                         .contains(configuration.member().id())) {
-            LOGGER.info(
-                    "This node was removed from the cluster and stops. Delete {} to free its space.",
-                    configuration.dataDirectory());
+            logRemoval();
             requestStop();
+        }
+    }
+
+    private void logRemoval() {
+        Path dataDirectory = configuration.dataDirectory();
+        List<Path> recoveryDirectories = Stream.concat(
+                        Stream.of(SavedDirectory.resolvePath(dataDirectory)), quarantines.stream())
+                .filter(Files::exists)
+                .toList();
+        if (recoveryDirectories.isEmpty()) {
+            LOGGER.info(
+                    "This node was removed from the cluster and stops. Delete {} to free its space.", dataDirectory);
+        } else {
+            LOGGER.warn(
+                    "This node was removed from the cluster and stops. Keep {}, which can hold the only copy of documents. See docs/damage.md.",
+                    recoveryDirectories);
         }
     }
 

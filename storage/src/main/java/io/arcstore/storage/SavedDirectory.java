@@ -31,11 +31,15 @@ public final class SavedDirectory implements SavedFiles {
 
     /** Deletes the files that an earlier process has left incomplete. */
     public SavedDirectory(Path dataDirectory) throws IOException {
-        this.directory = dataDirectory.resolve("saved");
+        this.directory = resolvePath(dataDirectory);
         this.pendingDirectory = directory.resolve("pending");
         for (Path file : listPaths(pendingDirectory, DurableFiles.TEMPORARY_SUFFIX)) {
             Files.delete(file);
         }
+    }
+
+    public static Path resolvePath(Path dataDirectory) {
+        return dataDirectory.resolve("saved");
     }
 
     @Override

@@ -98,7 +98,7 @@ public final class RecoverCommand extends AdminCommand {
         if (override.overridesEvidence()) {
             waitForRecordedOverride(client, status.topology().getCluster().findLastOverride());
         }
-        SavedFileReport saved = SavedFileReport.collectFiles(client);
+        SavedFileReport saved = SavedFileReport.collectFiles(client, status.topology());
         output.printResult(
                 json -> saved.addFields(json)
                         .addStrings("lost_nodes", lostNodeIds)

@@ -1,9 +1,12 @@
 package io.arcstore.cli.admin;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Member;
 import io.arcstore.model.SavedFile;
+import io.arcstore.model.Topology;
 import io.arcstore.model.json.JsonWriter;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Response;
@@ -23,11 +26,16 @@ record SavedFileReport(List<NodeFile> files, List<String> unlistedNodeIds) {
         this(files, List.of());
     }
 
-    /** Asks every reachable node. One of an earlier release saves nothing, and refuses with INVALID_REQUEST. */
-    static SavedFileReport collectFiles(ArcstoreClient client) {
+    /**
+     * Asks every reachable node. One of an earlier release saves nothing, and refuses with INVALID_REQUEST.
+     *
+     * @param initialTopology the topology from before the override, which can complete the removal of a node that has saved files
+     */
+    static SavedFileReport collectFiles(ArcstoreClient client, Topology initialTopology) {
         List<NodeFile> files = new ArrayList<>();
         List<String> unlistedNodeIds = new ArrayList<>();
-        for (NodeReport node : client.getStatus().nodes()) {
+        ClusterStatus status = client.getStatus();
+        for (NodeReport node : status.nodes()) {
             String nodeId = node.member().id();
             Response response = node.isReachable()
                     ? client.callNode(nodeId, new ScrubRequest.ListSavedFiles(), CALL_TIMEOUT)
@@ -35,11 +43,21 @@ record SavedFileReport(List<NodeFile> files, List<String> unlistedNodeIds) {
             if (response instanceof RepairResponse.SavedFileList list) {
                 list.files().forEach(file -> files.add(new NodeFile(nodeId, file)));
             } else if (!(response instanceof Response.ErrorResponse error
-                    && error.code() == ErrorCode.INVALID_REQUEST)) {
+                    && error.code() == ErrorCode.INVALID_REQUEST
+                    && isMember(client, nodeId))) {
                 unlistedNodeIds.add(nodeId);
             }
         }
+        initialTopology.getCluster().members().stream()
+                .map(Member::id)
+                .filter(nodeId -> status.topology().findMember(nodeId) == null)
+                .forEach(unlistedNodeIds::add);
         return new SavedFileReport(files, unlistedNodeIds);
+    }
+
+    /** The client itself answers INVALID_REQUEST for a node that has left its topology. */
+    private static boolean isMember(ArcstoreClient client, String nodeId) {
+        return client.fetchTopology().findMember(nodeId) != null;
     }
 
     JsonWriter addFields(JsonWriter json) {

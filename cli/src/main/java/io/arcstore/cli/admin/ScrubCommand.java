@@ -1,6 +1,7 @@
 package io.arcstore.cli.admin;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,8 +25,10 @@ public final class ScrubCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
+        Topology initialTopology = client.fetchTopology();
         ClusterScrub.Report report = new ClusterScrub(client).runScrub(acceptsLoss);
-        SavedFileReport saved = acceptsLoss ? SavedFileReport.collectFiles(client) : new SavedFileReport(List.of());
+        SavedFileReport saved =
+                acceptsLoss ? SavedFileReport.collectFiles(client, initialTopology) : new SavedFileReport(List.of());
         output.printResult(
                 json -> saved.addFields(json)
                         .addBoolean("is_intact", report.isIntact())

@@ -38,6 +38,9 @@ class ClusterScrubTest {
             getClass().getClassLoader(), new Class<?>[] {ArcstoreClient.class}, this::answerCall);
     private boolean isFaultyNodeReachable = true;
     private Class<?> failingRequestType = Void.class;
+    private List<Member> statusMembers = MEMBERS;
+    private List<Member> latestMembers = MEMBERS;
+    private ErrorCode errorCode = ErrorCode.UNAVAILABLE;
 
     @Test
     void verifiedNodesAllowASingleCopy() {
@@ -77,17 +80,45 @@ class ClusterScrubTest {
         isFaultyNodeReachable = isReachable;
         failingRequestType = ScrubRequest.class;
 
-        assertThat(SavedFileReport.collectFiles(client).formatLines())
+        assertThat(SavedFileReport.collectFiles(client, createTopology(MEMBERS)).formatLines())
                 .contains(FAULTY_ID)
                 .doesNotContain("n2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportOfSavedFilesNamesANodeWhoseRemovalHasCompleted(boolean isRemovedBeforeStatus) {
+        latestMembers = MEMBERS.subList(0, 2);
+        statusMembers = isRemovedBeforeStatus ? latestMembers : MEMBERS;
+        failingRequestType = ScrubRequest.class;
+        errorCode = ErrorCode.INVALID_REQUEST;
+
+        assertThat(SavedFileReport.collectFiles(client, createTopology(MEMBERS)).unlistedNodeIds())
+                .containsExactly(FAULTY_ID);
+    }
+
+    @Test
+    void reportOfSavedFilesOmitsAMemberOfAnEarlierRelease() {
+        failingRequestType = ScrubRequest.class;
+        errorCode = ErrorCode.INVALID_REQUEST;
+
+        assertThat(SavedFileReport.collectFiles(client, createTopology(MEMBERS)).unlistedNodeIds())
+                .isEmpty();
+    }
+
+    private static Topology createTopology(List<Member> members) {
+        ClusterSettings settings =
+                members.size() < 3 ? ClusterSettings.DEFAULT.withReplicationFactor(1) : ClusterSettings.DEFAULT;
+        return Topology.create(InitialPlacement.create("test", settings, members));
     }
 
     private Object answerCall(Object proxy, Method method, Object[] arguments) throws Throwable {
         return switch (method.getName()) {
             case "getStatus" ->
                 new ClusterStatus(
-                        Topology.create(InitialPlacement.create("test", ClusterSettings.DEFAULT, MEMBERS)),
-                        MEMBERS.stream().map(this::createReport).toList());
+                        createTopology(statusMembers),
+                        statusMembers.stream().map(this::createReport).toList());
+            case "fetchTopology" -> createTopology(latestMembers);
             case "callNodeAsync" -> CompletableFuture.completedFuture(answerRequest(arguments[0], arguments[1]));
             default -> InvocationHandler.invokeDefault(proxy, method, arguments);
         };
@@ -105,7 +136,7 @@ class ClusterScrubTest {
         if (nodeId.equals(FAULTY_ID)) {
             faultyNodeRequests.add(request);
             if (failingRequestType.isInstance(request)) {
-                return Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "the connection was reset");
+                return Response.ErrorResponse.of(errorCode, "the request failed");
             }
         }
         return switch (request) {
