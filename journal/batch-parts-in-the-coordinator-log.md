@@ -9,8 +9,11 @@ and skip the batches that the partition has finished. A save at the override alo
 
 **Twins.** `recover --lost` rewinds a partition without a blocked election, so an override sends the request too. A participant logs only its own part, so it has no copy of another's.
 
-**Limit.** A checkpoint before the partition's owners have found their loss still deletes the copy. No node knows of the loss by then, and the erasure deadline forbids keeping the log.
+**A checkpoint before the loss is known** still deletes the entry, and that is correct. The part was synced on a majority of its own owners, so only damage to a majority loses it.
+The partition then stays `UNAVAILABLE` and reports the loss, and an override saves whatever is readable at that time. An applied entry of another arc is no replica, and no rule could keep it:
+while those owners are down, the coordinator cannot distinguish damaged logs from intact ones, and it must erase its log within 10 minutes, however long they stay down.
 
-**Tests.** `LostCommitsTest.partOfABatchThatOnlyTheLogOfItsCoordinatorHoldsIsSaved`, `LogLossTest.coordinatorSavesALostPartOfABatchBeforeItsNextCheckpoint`.
+**Tests.** `LostCommitsTest.partOfABatchThatOnlyTheLogOfItsCoordinatorHoldsIsSaved`, `LogLossTest.coordinatorSavesALostPartOfABatchBeforeItsNextCheckpoint`,
+`LogLossTest.partOfABatchThatIsLostAfterTheCheckpointOfItsCoordinatorStopsItsPartition`.
 
 **Cost.** `SaveBatchParts` is new in format version 6. Each request reads the log once, and large entries of that node wait meanwhile. The files stay, even if the arc then recovers without an override.

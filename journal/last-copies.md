@@ -51,7 +51,10 @@ Only a replica in a rebuild and its unopened child arcs are now excused, and onl
 
 ## Open
 
-- An installation deletes the old documents after the last chunk, but up to 2 s before the new ones are durable. A crash in between leaves that node without a copy; the source had a whole one moments earlier.
+- An installation makes the deletion of the old documents durable one flush before the new ones. A crash in between leaves that node without a copy, which was the last intact one if every other owner
+  is damaged at a document, the source only since it read it. This breaks the promise about the last copy, in the simulator; we have not shown it on real processes.
+  `InterruptedInstallationTest` has an expected failure, and the same steps with a later crash as its control. No fix was attempted: the import would have to survive a restart, or replace the old documents atomically,
+  which changes the stored format or the recovery of every snapshot.
 - A replica that is rebuilt before the store has marked its damage can be rebuilt a second time.
 
 Closed since: an arc whose every replica is lost [is created again from a retained range](arcs-without-a-state.md).

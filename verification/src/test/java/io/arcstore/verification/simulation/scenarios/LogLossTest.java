@@ -98,6 +98,47 @@ class LogLossTest extends Scenario {
 
     @Test
     void coordinatorSavesALostPartOfABatchBeforeItsNextCheckpoint() {
+        restartWithLostLogRecords(writeUnflushedBatchPart(), countLogRecords(OTHER_NODES));
+        cluster.runFor(90 * SECOND);
+        assertThat(cluster.getNode("n1").copyDisk().formatLog()).doesNotContain(NEW_VALUE);
+
+        checker.allowLostCommits();
+        OTHER_NODES.forEach(nodeId -> callNode(nodeId, new Request.DeclareNodesLost(List.of(), true)));
+        cluster.awaitHealthy();
+
+        cluster.createClient().put(PROFILE, createValue(3)).awaitValue();
+        assertThat(listSavedValues("n1")).containsExactly(NEW_VALUE);
+    }
+
+    /** The coordinator cannot distinguish this outage from one with intact logs, in which the erasure deadline applies. */
+    @Test
+    void partOfABatchThatIsLostAfterTheCheckpointOfItsCoordinatorStopsItsPartition() {
+        Map<String, Integer> startIndexes = writeUnflushedBatchPart();
+        Map<String, Integer> endIndexes = countLogRecords(OTHER_NODES);
+        restartNodes(OTHER_NODES, () -> {
+            cluster.runFor(90 * SECOND);
+            assertThat(cluster.getNode("n1").copyDisk().formatLog()).doesNotContain(NEW_VALUE);
+            for (String nodeId : OTHER_NODES) {
+                SimulatedNode node = cluster.getNode(nodeId);
+                node.restoreDisk(node.copyDisk().withLostLogRecords(startIndexes.get(nodeId), endIndexes.get(nodeId)));
+            }
+        });
+        cluster.runFor(20 * SECOND);
+
+        assertThat(awaitErrorCode(client.get(PROFILE))).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(OTHER_NODES)
+                .flatMap(nodeId ->
+                        cluster.getNode(nodeId).getProcess().getStatus().replicas())
+                .anyMatch(ReplicaStatus::isBlockedByLogLoss);
+
+        checker.allowLostCommits();
+        OTHER_NODES.forEach(nodeId -> callNode(nodeId, new Request.DeclareNodesLost(List.of(), true)));
+        cluster.awaitHealthy();
+        cluster.createClient().put(PROFILE, createValue(3)).awaitValue();
+    }
+
+    /** Writes a batch across two partitions, and returns the log record counts of {@code OTHER_NODES} from before it. */
+    private Map<String, Integer> writeUnflushedBatchPart() {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         client.write(List.of(Mutation.put(BILLING, createValue(1)), Mutation.put(PROFILE, OLD_VALUE)))
                 .awaitValue();
@@ -109,16 +150,7 @@ class LogLossTest extends Scenario {
                 .awaitValue();
         cluster.runFor(SECOND);
         OTHER_NODES.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
-        restartWithLostLogRecords(startIndexes, countLogRecords(OTHER_NODES));
-        cluster.runFor(90 * SECOND);
-        assertThat(cluster.getNode("n1").copyDisk().formatLog()).doesNotContain(NEW_VALUE);
-
-        checker.allowLostCommits();
-        OTHER_NODES.forEach(nodeId -> callNode(nodeId, new Request.DeclareNodesLost(List.of(), true)));
-        cluster.awaitHealthy();
-
-        cluster.createClient().put(PROFILE, createValue(3)).awaitValue();
-        assertThat(listSavedValues("n1")).containsExactly(NEW_VALUE);
+        return startIndexes;
     }
 
     @Test
