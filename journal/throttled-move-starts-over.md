@@ -72,3 +72,19 @@ The node ended with `UnreadableEntryException`. Nothing was lost.
 **Fix.** `RaftNode.discardState` drops the spilled entries, as the next maintenance did.
 
 **Test.** `SpilledEntriesTest`. The window is too short to aim at on real processes.
+
+## A salvage loaded the temporary file into the heap
+
+**Found by** an independent tester. A damaged leader with 512 MiB of memory had spilled 269 MiB of writes to the lost range. `scrub --accept-loss` ended it with `OutOfMemoryError`.
+The file does not outlive its process, so the repeated scrub saved none of those writes.
+
+**Cause.** `UnappliedLogReader` collected all mutations of the lost intervals before it saved any.
+
+**Fix.** `SpilledMutations` keeps only their indexes. `DocumentSaver` reads and saves them in chunks of 1 MiB, newest first. A repeated request no longer reads the log again.
+
+**Cost.** The selected entries are read twice.
+
+**Limits.** If the leader drops the file during the save, as when its move ends or its disk fills, the scrub fails and must be repeated. The older writes are then in no saved file.
+The saver still keeps each distinct coordinate in memory.
+
+**Test.** `ThrottledMoveTest.salvageSavesSpilledWritesInBoundedChunks`.

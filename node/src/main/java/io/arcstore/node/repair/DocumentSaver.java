@@ -6,6 +6,7 @@ import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.store.BufferedStore;
+import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Response;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,24 +88,46 @@ final class DocumentSaver {
         }
     }
 
-    /** Saves the affected mutations of {@code reader}, and then answers with its outcomes. */
-    void saveMutations(RepairRequest.PrepareReplay request, UnappliedLogReader reader, Consumer<Response> responder) {
-        deduplicator.runOnce(
-                request,
-                responder,
-                callback -> store.computeOffLoop(
-                        () -> runFileTask(() -> {
-                            new MutationSaver(
-                                            files,
-                                            request.arcId(),
-                                            request.fileId(),
-                                            MutationSaver.Source.OWN_LOG,
-                                            reader.getExtents(),
-                                            /* isPending= */ false)
-                                    .saveEarlierMutations(reader.getAffectedMutations());
-                            return new RepairResponse.OutcomeList(reader.getLogs());
-                        }),
-                        callback));
+    /** Saves the affected mutations of the reader from {@code readerFactory}, and then answers with its outcomes. */
+    void saveMutations(
+            RepairRequest.PrepareReplay request,
+            Supplier<UnappliedLogReader> readerFactory,
+            Consumer<Response> responder) {
+        deduplicator.runOnce(request, responder, callback -> {
+            UnappliedLogReader reader = readerFactory.get();
+            MutationSaver saver = new MutationSaver(
+                    files,
+                    request.arcId(),
+                    request.fileId(),
+                    MutationSaver.Source.OWN_LOG,
+                    reader.getExtents(),
+                    /* isPending= */ false);
+            saveChunks(saver, reader.getAffectedMutations(), reader, callback);
+        });
+    }
+
+    /** Saves {@code chunk}, and then the spilled mutations of {@code reader}. Only the event loop may read those. */
+    private void saveChunks(
+            MutationSaver saver, List<Mutation> chunk, UnappliedLogReader reader, Consumer<Response> callback) {
+        store.computeOffLoop(
+                () -> runFileTask(() -> {
+                    saver.saveEarlierMutations(chunk);
+                    return new RepairResponse.OutcomeList(reader.getLogs());
+                }),
+                response -> {
+                    SpilledMutations spilled = reader.getSpilledMutations();
+                    if (response instanceof Response.ErrorResponse || spilled.isEmpty()) {
+                        callback.accept(response);
+                        return;
+                    }
+                    List<Mutation> earlierChunk = spilled.removeLastChunk(MAX_APPEND_BYTES);
+                    if (earlierChunk == null) {
+                        callback.accept(Response.ErrorResponse.of(
+                                ErrorCode.UNAVAILABLE, "a spilled log entry became unreadable before it was saved"));
+                    } else {
+                        saveChunks(saver, earlierChunk, reader, callback);
+                    }
+                });
     }
 
     void listFiles(Consumer<Response> responder) {

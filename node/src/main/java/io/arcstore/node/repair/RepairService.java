@@ -119,12 +119,8 @@ public final class RepairService {
                 }
             }
             case RepairRequest.SaveBatchParts save -> batchParts.onRequest(save, responder);
-            case RepairRequest.PrepareReplay prepare -> {
-                UnappliedLogReader reader = new UnappliedLogReader(
-                        replicas, context.topology().get(), IntervalSet.copyOf(prepare.lostIntervals()));
-                reader.readReplica(prepare.arcId());
-                saver.saveMutations(prepare, reader, responder);
-            }
+            case RepairRequest.PrepareReplay prepare ->
+                saver.saveMutations(prepare, () -> readUnappliedLog(prepare), responder);
             case RepairRequest.ReportDivergence report -> {
                 markDivergence(report);
                 responder.accept(new Response.Done());
@@ -142,6 +138,13 @@ public final class RepairService {
             case ScrubRequest.ListSavedFiles _ -> batchParts.runAfterScans(() -> saver.listFiles(responder));
             case ScrubRequest.SaveRetainedRanges save -> saveRetainedRanges(save.arcId(), responder);
         }
+    }
+
+    private UnappliedLogReader readUnappliedLog(RepairRequest.PrepareReplay request) {
+        UnappliedLogReader reader =
+                new UnappliedLogReader(replicas, context.topology().get(), IntervalSet.copyOf(request.lostIntervals()));
+        reader.readReplica(request.arcId());
+        return reader;
     }
 
     private void saveRetainedRanges(long arcId, Consumer<Response> responder) {

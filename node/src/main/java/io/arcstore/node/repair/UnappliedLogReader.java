@@ -35,6 +35,8 @@ final class UnappliedLogReader {
     private final List<LoggedOutcomes> logs = new ArrayList<>();
     private final List<Mutation> affectedMutations = new ArrayList<>();
 
+    private final SpilledMutations spilledMutations = new SpilledMutations();
+
     /** An operator who repeats a saved recursive delete needs every later mutation of its subtree. */
     private final IntervalSet deletedSubtrees = new IntervalSet();
 
@@ -76,6 +78,11 @@ final class UnappliedLogReader {
         return logs;
     }
 
+    /** Returns the mutations that precede {@link #getAffectedMutations}, and may exceed the heap. */
+    SpilledMutations getSpilledMutations() {
+        return spilledMutations;
+    }
+
     /** Returns the mutations in the lost intervals, and all from the first unapplied write that reads a lost document. */
     List<Mutation> getAffectedMutations() {
         return affectedMutations;
@@ -85,7 +92,11 @@ final class UnappliedLogReader {
         long unreadableCount = 0;
         for (long index = log.getBaseIndex() + 1; index <= appliedIndex; index++) {
             try {
-                UnappliedWrites.listWrites(log.getEntry(index)).forEach(this::addLostMutations);
+                if (index <= log.getSpilledIndex()) {
+                    spilledMutations.selectMutations(log, index, this::trackIfLost);
+                } else {
+                    UnappliedWrites.listWrites(log.getEntry(index)).forEach(this::addLostMutations);
+                }
             } catch (UnreadableEntryException _) {
                 unreadableCount++;
             }
@@ -151,7 +162,9 @@ final class UnappliedLogReader {
     }
 
     private void addIfAffected(List<Mutation> write) {
-        if (!affectedMutations.isEmpty() || write.stream().anyMatch(this::readsLostDocument)) {
+        if (!affectedMutations.isEmpty()
+                || !spilledMutations.isEmpty()
+                || write.stream().anyMatch(this::readsLostDocument)) {
             affectedMutations.addAll(write);
         } else {
             addLostMutations(write);
@@ -160,14 +173,20 @@ final class UnappliedLogReader {
 
     private void addLostMutations(List<Mutation> write) {
         for (Mutation mutation : write) {
-            if (!lostIntervals.intersect(mutation.getInterval()).isEmpty()
-                    || deletedSubtrees.findContaining(mutation.position()) != null) {
+            if (trackIfLost(mutation)) {
                 affectedMutations.add(mutation);
-                if (mutation.kind() == Mutation.Kind.DELETE_SUBTREE) {
-                    deletedSubtrees.add(mutation.getInterval());
-                }
             }
         }
+    }
+
+    /** Returns whether {@code mutation} writes a lost interval or {@link #deletedSubtrees}, to which it adds its own subtree. */
+    private boolean trackIfLost(Mutation mutation) {
+        boolean isLost = !lostIntervals.intersect(mutation.getInterval()).isEmpty()
+                || deletedSubtrees.findContaining(mutation.position()) != null;
+        if (isLost && mutation.kind() == Mutation.Kind.DELETE_SUBTREE) {
+            deletedSubtrees.add(mutation.getInterval());
+        }
+        return isLost;
     }
 
     private boolean readsLostDocument(Mutation mutation) {

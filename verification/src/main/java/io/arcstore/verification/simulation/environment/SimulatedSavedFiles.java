@@ -16,9 +16,13 @@ public final class SimulatedSavedFiles implements SavedFiles {
     private final Map<String, List<Line>> permanentFiles = new TreeMap<>();
     private boolean isFailing;
     private int failedWriteCount;
+    private long maxAppendBytes;
 
     @Override
     public void appendLines(String name, boolean isPending, List<Line> lines) throws IOException {
+        maxAppendBytes = Math.max(
+                maxAppendBytes,
+                lines.stream().mapToLong(line -> line.json().length).sum());
         for (Line line : lines) {
             if (isFailing) {
                 failedWriteCount++;
@@ -66,6 +70,10 @@ public final class SimulatedSavedFiles implements SavedFiles {
 
     public int getFailedWriteCount() {
         return failedWriteCount;
+    }
+
+    public long getMaxAppendBytes() {
+        return maxAppendBytes;
     }
 
     /** Returns the lines of all permanent files. */

@@ -10,9 +10,11 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.raft.RaftLog;
+import io.arcstore.verification.simulation.environment.SimulatedSavedFiles;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A move whose snapshot takes about 20 s at the migration rate, which is twice the write rate. */
@@ -92,6 +94,39 @@ class ThrottledMoveTest extends Scenario {
                 assertThat(callNode("n1", new RepairRequest.PrepareReplay(ARC_ID, 1, List.of(lost))))
                         .isInstanceOf(RepairResponse.OutcomeList.class);
             } else if (second < 15) {
+                client.put(PROFILE, createValue(second)).awaitValue();
+            }
+        });
+    }
+
+    @Test
+    void salvageSavesSpilledWritesInBoundedChunks() {
+        int putCount = 15;
+        assertMoveEnds(second -> {
+            if (second == putCount) {
+                ArcReplica leader = inspector.findReplica("n1", ARC_ID);
+                Interval lost = Interval.ofDocument(inspector.getPosition(PROFILE));
+                callNode("n1", new RepairRequest.ReportDivergence(ARC_ID, lost));
+                cluster.waitUntil(
+                        "n1 has a mark", () -> leader.findMachine().getDamage().hasMarks());
+
+                assertThat(callNode("n1", new RepairRequest.PrepareReplay(ARC_ID, 1, List.of(lost))))
+                        .isInstanceOf(RepairResponse.OutcomeList.class);
+
+                SimulatedSavedFiles files = cluster.getNode("n1").getSavedFiles();
+                assertThat(listSavedValues("n1", name -> name.startsWith("writes")))
+                        .map(value -> value.replaceAll("\\s", ""))
+                        .containsExactly(createValue(putCount - 1));
+                // The first put precedes the snapshot, so the log has compacted it.
+                assertThat(listSavedValues("n1", name -> name.startsWith("superseded"))
+                                .reversed())
+                        .map(value -> value.replaceAll("\\s", ""))
+                        .isEqualTo(IntStream.range(1, putCount - 1)
+                                .mapToObj(Scenario::createValue)
+                                .toList());
+                assertThat(files.getMaxAppendBytes()).isLessThan(2 << 20);
+            } else if (second < putCount) {
+                client.setPadding(() -> 1 << 18);
                 client.put(PROFILE, createValue(second)).awaitValue();
             }
         });
