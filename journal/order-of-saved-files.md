@@ -62,17 +62,26 @@ A salvage saves the later mutations of a deleted subtree. Distinct names also ke
 
 **Tests.** `PendingSavedFilesTest`. The planted bug `DROP_DISCONNECTED_WRITES` now skips the save, since no deletion is left to run early.
 
-## Open: a failed save is not repeated before the repair
+## A failed save was not repeated before the repair
 
 **Found by** a review, and confirmed in the simulator and by an independent tester on real processes. It takes a log gap beyond parity, a failed save such as on a full disk, and an override that the node misses.
-The node logs an error. The other owners then repair it, and the last copy of the writes after the gap is gone, even if space returns and the node restarts.
+The other owners then repaired the node, and the last copy of the writes after the gap was gone, even if space had returned.
 
-**Cause.** `DisconnectedWrites` repeats a failed save only at a restart or an override. `DurableReplica` lists the entries, and holds back checkpoints, only until the repair.
+**Cause.** `DisconnectedWrites` repeated a failed save only at a restart or an override. `DurableReplica` listed the entries, and held back checkpoints, only until the repair.
 
-**Considered, not built.** Holding back checkpoints until a save succeeds keeps the log from shrinking on the very disk that is full. Delaying the repair leaves the arc a replica short.
-Either also needs a retry that removes its partial files, and the first a durable mark of the unsaved entries.
+**Twin.** A salvage kept the pending files of an owner without repeating its failed save. It now repeats it, or fails.
 
-**Test.** `PendingSavedFilesTest.saveThatFailsUntilTheRepairIsRepeated` is an expected failure.
+**Fix, in part.** The entries stay listed after the repair, and hold back checkpoints. A failed save deletes its partial files, and is repeated every 10 s while the disk is not full.
+A restart needs no new record to find the entries: the first recovery has logged a listing with a loss, whose log ends before them.
+
+**Cost.** Deleted text stays in the log while the save fails. A crash between the repair and the next checkpoint saves the entries again, as a second set `-repaired`.
+
+**Still open.** Once the log has grown by 8 MiB since the failure, the node makes a last attempt, logs an error and resumes its checkpoints. A full disk reserves only 16 MiB for the log,
+and a checkpoint can delete only a prefix of it, so a longer wait would stop the deletes that free the disk. A replica that moves away also gives up its unsaved entries.
+
+**Rejected.** Delaying the repair. The replica would then apply no deletes.
+
+**Tests.** `PendingSavedFilesTest`. `saveThatFailsUntilTheLogNeedsACheckpointIsRepeated` is an expected failure.
 
 ## The saver did not know a recent split
 

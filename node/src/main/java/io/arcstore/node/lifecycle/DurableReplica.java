@@ -43,6 +43,9 @@ public final class DurableReplica {
     /** The readable slices that no state machine can apply, until they are saved. */
     List<Supplier<LogSlice>> disconnectedSlices = List.of();
 
+    /** Whether {@link #disconnectedSlices} must be saved even after the other owners have repaired this replica. */
+    boolean areSlicesRetained;
+
     /** The incarnation of the previous process, if this one has recovered all that it logged. */
     long predecessorId = ReplicaHistory.NO_INCARNATION;
 
@@ -107,7 +110,12 @@ public final class DurableReplica {
     }
 
     public List<Supplier<LogSlice>> listDisconnectedSlices() {
-        return hasLostEntries() ? disconnectedSlices : List.of();
+        return areSlicesRetained || hasLostEntries() ? disconnectedSlices : List.of();
+    }
+
+    /** Keeps the result of {@link #listDisconnectedSlices} until {@link #releaseDisconnectedSlices}, also after a repair. */
+    public void retainDisconnectedSlices() {
+        areSlicesRetained |= hasLostEntries();
     }
 
     public void releaseDisconnectedSlices() {

@@ -40,7 +40,8 @@ final class Recovery implements SharedLog.ReplayListener {
             ReplicaState state,
             RaftLog log,
             long incarnationId,
-            List<Long> disconnectedAddresses) {}
+            List<Long> disconnectedAddresses,
+            boolean hasEarlierDisconnectedSlices) {}
 
     private final Map<Long, LogPosition> storedPositions;
     private final LongFunction<LogSlice> sliceReader;
@@ -105,9 +106,7 @@ final class Recovery implements SharedLog.ReplayListener {
 
     private void replayEntries(ReplicaHistory history, LogSlice slice, long address) {
         version2Splits.observeSlice(history, slice);
-        if (history.storedPosition == null) {
-            history.unstoredSliceEnds.put(address, slice.getEnd());
-        }
+        history.trackSlice(address, slice);
         if (!replaySlice(history, slice)) {
             history.disconnectedAddresses.add(address);
             return;
@@ -186,12 +185,15 @@ final class Recovery implements SharedLog.ReplayListener {
         boolean isStored = history.storedPosition != null;
         if (start == null
                 || !(isStored || commitSplit(Objects.requireNonNull(history.descriptor.origin()), resolved))) {
+            RaftLog detachedLog = history.resolveDetachedLog();
             return new RecoveredReplica(
                     history.descriptor,
                     ReplicaState.EMPTY,
-                    history.resolveDetachedLog(),
+                    detachedLog,
                     ReplicaHistory.NO_INCARNATION,
-                    List.copyOf(history.unstoredSliceEnds.keySet()));
+                    history.addEarlierDisconnectedAddresses(
+                            detachedLog, List.copyOf(history.unstoredSliceEnds.keySet())),
+                    !history.earlierDisconnectedAddresses.isEmpty());
         }
         history.alignLog(start);
         return new RecoveredReplica(
@@ -199,7 +201,9 @@ final class Recovery implements SharedLog.ReplayListener {
                 isStored ? ReplicaState.STORED : ReplicaState.AWAITING_SPLIT,
                 history.log,
                 history.getIntactIncarnationId(),
-                isStored ? history.disconnectedAddresses : history.listMissingSliceAddresses());
+                history.addEarlierDisconnectedAddresses(
+                        history.log, isStored ? history.disconnectedAddresses : history.listMissingSliceAddresses()),
+                !history.earlierDisconnectedAddresses.isEmpty());
     }
 
     /** Returns whether the parent holds the unapplied entry of {@code origin}, and if so marks that entry as committed. */

@@ -8,9 +8,12 @@ import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What the records replayed so far say about one generation of a replica. */
@@ -27,6 +30,17 @@ final class ReplicaHistory {
 
     /** Without a stored state machine, the end of each slice by its log address, in log order. */
     final Map<Long, LogPosition> unstoredSliceEnds = new LinkedHashMap<>();
+
+    /**
+     * The log addresses of the slices that followed a gap in an earlier recovery, whose process may have failed to save them. After a
+     * repair, the stored state machine covers that gap.
+     */
+    final Set<Long> earlierDisconnectedAddresses = new HashSet<>();
+
+    /** The end of each slice that follows lost records, by its log address. */
+    private final Map<Long, LogPosition> sliceEndsAfterLoss = new LinkedHashMap<>();
+
+    private LogPosition maxSliceEndAfterLoss = LogPosition.NONE;
 
     ReplicaDescriptor descriptor;
     private long incarnationId = NO_INCARNATION;
@@ -84,6 +98,16 @@ final class ReplicaHistory {
         return isConnected;
     }
 
+    void trackSlice(long address, LogSlice slice) {
+        if (storedPosition == null) {
+            unstoredSliceEnds.put(address, slice.getEnd());
+        }
+        if (hasMissedRecords) {
+            sliceEndsAfterLoss.put(address, slice.getEnd());
+            maxSliceEndAfterLoss = LogPosition.max(maxSliceEndAfterLoss, slice.getEnd());
+        }
+    }
+
     void replayHardState(HardStateChanged hardState) {
         incarnationId = hardState.incarnationId();
         recordedLostEnd = hardState.lostEnd();
@@ -99,6 +123,14 @@ final class ReplicaHistory {
         if (isUnverified) {
             expectedEnd = LogPosition.max(expectedEnd, listedEnd);
             isUnverified = false;
+        }
+        // Only a recovery that has found a gap lists a log that ends before an earlier slice.
+        if (recordedLostEnd.isAfter(LogPosition.NONE) && maxSliceEndAfterLoss.isAfter(listedEnd)) {
+            sliceEndsAfterLoss.forEach((address, end) -> {
+                if (end.isAfter(listedEnd)) {
+                    earlierDisconnectedAddresses.add(address);
+                }
+            });
         }
     }
 
@@ -121,6 +153,18 @@ final class ReplicaHistory {
                 .filter(slice -> !log.getPosition(slice.getValue().index()).equals(slice.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Returns the addresses of the slices to save, in log order. {@code disconnected} are those that this recovery cannot use. */
+    List<Long> addEarlierDisconnectedAddresses(RaftLog recoveredLog, List<Long> disconnected) {
+        if (earlierDisconnectedAddresses.isEmpty()) {
+            return disconnected;
+        }
+        Set<Long> addresses = new TreeSet<>(earlierDisconnectedAddresses);
+        if (recoveredLog.getLostEnd().isAfter(LogPosition.NONE)) {
+            addresses.addAll(disconnected);
+        }
+        return List.copyOf(addresses);
     }
 
     void markUnverified() {

@@ -101,6 +101,7 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
             replica.disconnectedSlices = recovered.disconnectedAddresses().stream()
                     .<Supplier<LogSlice>>map(address -> () -> log.readSlice(address))
                     .toList();
+            replica.areSlicesRetained = recovered.hasEarlierDisconnectedSlices();
             replicas.put(arcId, replica);
             lastGeneration =
                     Math.max(lastGeneration, recovered.descriptor().id().generation());
@@ -152,6 +153,8 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
         DurableReplica child = createReplica(
                 arcId, origin, isFirstApplication ? parent.getIncarnationId() : host.createIncarnationId(), childLog);
         child.disconnectedSlices = existing == null ? List.of() : existing.listReadableSlices();
+        child.areSlicesRetained =
+                existing != null && existing.areSlicesRetained && !existing.disconnectedSlices.isEmpty();
         return child;
     }
 

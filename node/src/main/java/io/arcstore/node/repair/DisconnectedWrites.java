@@ -1,6 +1,7 @@
 package io.arcstore.node.repair;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.lifecycle.DurableReplica;
@@ -14,6 +15,7 @@ import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.UnreadableEntryException;
+import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.SavedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,8 +40,13 @@ final class DisconnectedWrites {
     private static final Logger LOGGER = LoggerFactory.getLogger(DisconnectedWrites.class);
     private static final int MAX_APPEND_BYTES = 1 << 20;
     private static final String REPAIRED_SUFFIX = "-repaired";
+    private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Half of the space that a full disk reserves for the log. Beyond it, deletes need a checkpoint. */
+    private static final long MAX_LOG_GROWTH_BYTES = 8 << 20;
 
     private final ReplicaRegistry replicas;
+    private final LogStore logStore;
     private final SavedFiles files;
     private final NodeContext context;
 
@@ -47,10 +55,18 @@ final class DisconnectedWrites {
 
     private boolean mayHavePendingFiles = true;
     private boolean hasLastSaveFailed;
+    private long lastFailureNanos;
+    private long writtenBytesAtFirstFailure;
 
-    DisconnectedWrites(NodeContext context, ReplicaRegistry replicas, SavedFiles files, RollbackCopies rollbackCopies) {
+    DisconnectedWrites(
+            NodeContext context,
+            ReplicaRegistry replicas,
+            LogStore logStore,
+            SavedFiles files,
+            RollbackCopies rollbackCopies) {
         this.rollbackCopies = rollbackCopies;
         this.replicas = replicas;
+        this.logStore = logStore;
         this.files = files;
         this.context = context;
     }
@@ -58,12 +74,13 @@ final class DisconnectedWrites {
     /** Returns false after an I/O error. The log then keeps the entries, since they prevent checkpoints. */
     boolean saveWrites(boolean isPermanent) {
         mayHavePendingFiles = true;
-        hasLastSaveFailed = false;
+        replicas.listDurableReplicas().forEach(DurableReplica::retainDisconnectedSlices);
         try {
             for (DurableReplica replica : replicas.listDurableReplicas()) {
-                saveSlices(replica, replica.listDisconnectedSlices());
+                saveDisconnectedSlices(replica);
                 replica.releaseDisconnectedSlices();
             }
+            hasLastSaveFailed = false;
             if (isPermanent) {
                 saveUnappliedWrites();
                 files.keepPendingFiles(this::getPermanentName);
@@ -71,17 +88,22 @@ final class DisconnectedWrites {
             return true;
         } catch (IOException failure) {
             LOGGER.error("Cannot save the readable writes after the lost log records.", failure);
-            hasLastSaveFailed = true;
+            if (!hasLastSaveFailed && hasUnsavedSlices()) {
+                hasLastSaveFailed = true;
+                writtenBytesAtFirstFailure = logStore.getWrittenBytes();
+            }
+            lastFailureNanos = context.getNanos();
             return false;
         }
     }
 
     void runMaintenance() {
-        // A repetition after each failure would fill the disk with partial files.
-        if (!hasLastSaveFailed
-                && replicas.listDurableReplicas().stream()
-                        .anyMatch(replica -> !replica.listDisconnectedSlices().isEmpty())) {
+        if (!hasUnsavedSlices()) {
+            hasLastSaveFailed = false;
+        } else if (!hasLastSaveFailed || isRetryDue()) {
             saveWrites(/* isPermanent= */ false);
+        } else if (logStore.getWrittenBytes() - writtenBytesAtFirstFailure > MAX_LOG_GROWTH_BYTES) {
+            saveOrReleaseRepairedSlices();
         }
         mayHavePendingFiles |= rollbackCopies.mayNeedCopies();
         if (mayHavePendingFiles
@@ -101,6 +123,49 @@ final class DisconnectedWrites {
                 LOGGER.warn("Cannot delete or keep the pending saved files.", failure);
             }
         }
+    }
+
+    private boolean hasUnsavedSlices() {
+        return replicas.listDurableReplicas().stream()
+                .anyMatch(replica -> !replica.listDisconnectedSlices().isEmpty());
+    }
+
+    /** An attempt on a full disk would take the space of deletes and compactions. */
+    private boolean isRetryDue() {
+        return context.getNanos() - lastFailureNanos >= RETRY_INTERVAL_NANOS
+                && !logStore.getDiskSpace().isFull();
+    }
+
+    /** Lets checkpoints resume after a last attempt to save the slices of the repaired replicas. */
+    private void saveOrReleaseRepairedSlices() {
+        List<DurableReplica> repaired = replicas.listDurableReplicas().stream()
+                .filter(replica -> !replica.hasLostEntries()
+                        && !replica.listDisconnectedSlices().isEmpty())
+                .toList();
+        for (DurableReplica replica : repaired) {
+            mayHavePendingFiles = true;
+            try {
+                saveDisconnectedSlices(replica);
+            } catch (IOException failure) {
+                LOGGER.error(
+                        "The log has grown by {} bytes and needs a checkpoint, which deletes the unsaved writes after the gap of arc {}.",
+                        MAX_LOG_GROWTH_BYTES,
+                        replica.getId().arcId(),
+                        failure);
+            }
+            replica.releaseDisconnectedSlices();
+        }
+    }
+
+    /** Like {@link #keepPendingFiles}, but first repeats a failed save. */
+    Response saveAndKeepPendingFiles() {
+        if (hasUnsavedSlices() && !saveWrites(/* isPermanent= */ false)) {
+            return Response.ErrorResponse.of(
+                    ErrorCode.UNAVAILABLE,
+                    "node " + context.nodeId()
+                            + " cannot save the writes after a gap in its log; its server log has the cause");
+        }
+        return keepPendingFiles();
     }
 
     Response keepPendingFiles() {
@@ -123,7 +188,10 @@ final class DisconnectedWrites {
         for (DurableReplica durable : replicas.listDurableReplicas()) {
             ArcStateMachine machine = findMachine(durable.getId().arcId());
             if (machine == null) {
-                saveSlices(durable, durable.listReadableSlices());
+                saveSlices(
+                        createSaver(durable.getId().arcId(), MutationSaver.Source.OWN_LOG),
+                        durable,
+                        durable.listReadableSlices());
             } else {
                 createSaver(durable.getId().arcId(), MutationSaver.Source.OPEN_TRANSACTIONS)
                         .saveEarlierMutations(listUnfinishedMutations(machine, durable.getLog()));
@@ -187,12 +255,22 @@ final class DisconnectedWrites {
                 .toList();
     }
 
-    private void saveSlices(DurableReplica replica, List<Supplier<LogSlice>> slices) throws IOException {
-        long arcId = replica.getId().arcId();
-        if (arcId == Arc.CONTROLLER_ID || slices.isEmpty()) {
+    /** A failure leaves no partial file, since the log keeps the slices for the next attempt. */
+    private void saveDisconnectedSlices(DurableReplica replica) throws IOException {
+        MutationSaver saver = createSaver(replica.getId().arcId(), MutationSaver.Source.OWN_LOG);
+        try {
+            saveSlices(saver, replica, replica.listDisconnectedSlices());
+        } catch (IOException failure) {
+            saver.deletePendingFiles();
+            throw failure;
+        }
+    }
+
+    private void saveSlices(MutationSaver saver, DurableReplica replica, List<Supplier<LogSlice>> slices)
+            throws IOException {
+        if (replica.getId().arcId() == Arc.CONTROLLER_ID || slices.isEmpty()) {
             return;
         }
-        MutationSaver saver = createSaver(arcId, MutationSaver.Source.OWN_LOG);
         boolean isExtentUnknown = !saver.hasExtent() || mayHaveUnappliedSplit(replica);
         Set<Mutation> unordered = Collections.newSetFromMap(new IdentityHashMap<>());
         List<Mutation> newestFirst = new ArrayList<>();

@@ -102,6 +102,11 @@ final class MutationSaver {
         files.appendLines("unordered" + nameSuffix, isPending, unordered);
     }
 
+    /** Deletes the pending files of this saver, which are incomplete after a failure. */
+    void deletePendingFiles() throws IOException {
+        files.deletePendingFiles(name -> name.endsWith(nameSuffix) && !DocumentSaver.isDocumentFile(name));
+    }
+
     boolean hasExtent() {
         return !extents.isEmpty();
     }

@@ -61,7 +61,7 @@ public final class RepairService {
         this.scrubber = new Scrubber(context, replicas, pages);
         this.batchParts = new LoggedBatchParts(context, replicas, logStore, savedFiles);
         this.rollbackCopies = new RollbackCopies(context, replicas, saver);
-        this.disconnectedWrites = new DisconnectedWrites(context, replicas, savedFiles, rollbackCopies);
+        this.disconnectedWrites = new DisconnectedWrites(context, replicas, logStore, savedFiles, rollbackCopies);
     }
 
     public void runMaintenance() {
@@ -111,7 +111,7 @@ public final class RepairService {
             case RepairRequest.LogSalvage log -> salvageProposer.onRequest(log, responder);
             case RepairRequest.SaveIntervals save -> {
                 // The writes after a gap in the log can be the last copy of these intervals.
-                Response keepResponse = disconnectedWrites.keepPendingFiles();
+                Response keepResponse = disconnectedWrites.saveAndKeepPendingFiles();
                 if (keepResponse instanceof Response.Done) {
                     saver.saveIntervals(save, responder);
                 } else {

@@ -2,9 +2,11 @@ package io.arcstore.verification.simulation.scenarios;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.raft.RaftMessage;
@@ -30,7 +32,6 @@ class PendingSavedFilesTest extends DamageScenario {
     }
 
     @Test
-    @ExpectedFailure("the saved values after the repair")
     void saveThatFailsUntilTheRepairIsRepeated() {
         cluster.getNode("n3").getSavedFiles().setFailing(true);
         acceptLogLossWithoutThirdOwner();
@@ -45,6 +46,80 @@ class PendingSavedFilesTest extends DamageScenario {
         assertThat(listSavedValues("n3"))
                 .as("the saved values after the repair")
                 .contains(NEW_VALUE);
+    }
+
+    @Test
+    void failedSaveIsRepeatedWithoutARestart() {
+        repairThirdOwnerWhileSavesFail();
+        cluster.runFor(60 * SECOND);
+
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+        awaitRepairOfThirdOwner();
+
+        assertThat(listSavedValues("n3")).contains(NEW_VALUE);
+    }
+
+    @Test
+    void failedSaveDoesNotPreventTheCheckpointsOfAGrowingLog() {
+        repairThirdOwnerWhileSavesFail();
+        assertThat(hasUnsavedSlices("n3")).isTrue();
+
+        exceedLogGrowthLimit();
+
+        assertThat(hasUnsavedSlices("n3")).isFalse();
+        awaitRepairOfThirdOwner();
+    }
+
+    @Test
+    @ExpectedFailure("the saved values after the checkpoint")
+    void saveThatFailsUntilTheLogNeedsACheckpointIsRepeated() {
+        repairThirdOwnerWhileSavesFail();
+        exceedLogGrowthLimit();
+
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+        awaitRepairOfThirdOwner();
+
+        assertThat(listSavedValues("n3"))
+                .as("the saved values after the checkpoint")
+                .contains(NEW_VALUE);
+    }
+
+    @Test
+    void salvageWaitsForAFailedSave() {
+        cluster.getNode("n3").getSavedFiles().setFailing(true);
+        acceptLogLossWithoutThirdOwner();
+        healCluster();
+        Request save = new RepairRequest.SaveIntervals(ARC_ID, 1, 0, List.of());
+
+        assertThatThrownBy(() -> callNode("n3", save)).hasMessageContaining("cannot save the writes after a gap");
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+        callNode("n3", save);
+
+        assertThat(listSavedValues("n3")).contains(NEW_VALUE);
+        awaitRepairOfThirdOwner();
+    }
+
+    private void repairThirdOwnerWhileSavesFail() {
+        cluster.getNode("n3").getSavedFiles().setFailing(true);
+        acceptLogLossWithoutThirdOwner();
+        healCluster();
+        cluster.runFor(30 * SECOND);
+    }
+
+    private void exceedLogGrowthLimit() {
+        client.setPadding(() -> 1 << 18);
+        for (int index = 0; index < 40; index++) {
+            client.put(PROFILE, createValue(index)).awaitValue();
+            cluster.runFor(SECOND / 5);
+        }
+    }
+
+    private boolean hasUnsavedSlices(String nodeId) {
+        return !inspector
+                .findReplica(nodeId, ARC_ID)
+                .getDurable()
+                .listDisconnectedSlices()
+                .isEmpty();
     }
 
     private void acceptLogLossWithoutThirdOwner() {
