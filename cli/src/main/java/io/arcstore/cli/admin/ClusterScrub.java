@@ -6,6 +6,8 @@ import io.arcstore.client.NodeReport;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
+import io.arcstore.model.Topology;
+import io.arcstore.model.planner.MemberValidator;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
@@ -112,10 +114,16 @@ final class ClusterScrub {
     }
 
     /**
-     * Verifies and repairs the files of all nodes, before any of them becomes the only copy of an arc. A node that is down can
-     * return in time to keep its replicas, so only one that is leaving needs no verification.
+     * If {@code newFactor} is below that of {@code topology}, verifies and repairs the files of all nodes, and throws unless any
+     * {@code newFactor} of them include an intact one. A node that is down can return in time to keep its replicas, so only one
+     * that is leaving needs no verification.
      */
-    void requireReadableFiles() {
+    void requireReadableFiles(Topology topology, int newFactor) {
+        if (newFactor >= topology.getSettings().replicationFactor()) {
+            return;
+        }
+        MemberValidator.validateReplicationFactor(
+                newFactor, topology.getCluster().members());
         ClusterStatus initial = client.getStatus();
         verifyNodes(initial);
         Set<String> repairedNodeIds = ConcurrentHashMap.newKeySet();
@@ -124,12 +132,14 @@ final class ClusterScrub {
                 repairedNodeIds.add(nodeId);
             }
         });
+        int faultyNodeCount = 0;
         for (NodeReport node : client.getStatus().nodes()) {
             String nodeId = node.member().id();
             boolean isVerified =
                     node.isReachable() && repairedNodeIds.contains(nodeId) && !problemsByNodeId.containsKey(nodeId);
-            if (StatusSummary.countDamagedReplicas(node) > 0
-                    || !(isVerified || node.member().isLeaving())) {
+            boolean isFaulty = StatusSummary.countDamagedReplicas(node) > 0
+                    || !(isVerified || node.member().isLeaving());
+            if (isFaulty && ++faultyNodeCount >= newFactor) {
                 throw new ArcstoreException(
                         ErrorCode.UNAVAILABLE,
                         "node " + nodeId + " has damaged or unverified files, so the other copies must stay; "

@@ -40,9 +40,9 @@ public final class SettingsCommand extends AdminCommand {
 
     @Override
     int runCommand(ArcstoreClient client) {
-        if (Objects.equals(replicationFactor, 1)
-                && ControllerCalls.fetchLatestTopology(client).getSettings().replicationFactor() > 1) {
-            new ClusterScrub(client).requireReadableFiles();
+        if (replicationFactor != null) {
+            new ClusterScrub(client)
+                    .requireReadableFiles(ControllerCalls.fetchLatestTopology(client), replicationFactor);
         }
         if (Stream.of(migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, replicationFactor)
                 .anyMatch(Objects::nonNull)) {

@@ -29,13 +29,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node that does not answer counts neither as verified nor as a node without saved files. */
 class ClusterScrubTest {
     private static final String FAULTY_ID = "n3";
-    private static final List<Member> MEMBERS = Stream.of("n1", "n2", FAULTY_ID)
-            .map(nodeId -> new Member(nodeId, nodeId + ":1", "z1", nodeId, 1, false))
-            .toList();
+    private static final List<Member> MEMBERS = createMembers("n1", "n2", FAULTY_ID);
 
     private final List<Object> faultyNodeRequests = new CopyOnWriteArrayList<>();
     private final ArcstoreClient client = (ArcstoreClient) Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {ArcstoreClient.class}, this::answerCall);
+    private List<String> faultyIds = List.of(FAULTY_ID);
     private boolean isFaultyNodeReachable = true;
     private Class<?> failingRequestType = Void.class;
     private List<Member> statusMembers = MEMBERS;
@@ -44,7 +43,7 @@ class ClusterScrubTest {
 
     @Test
     void verifiedNodesAllowASingleCopy() {
-        assertThatCode(new ClusterScrub(client)::requireReadableFiles).doesNotThrowAnyException();
+        assertThatCode(() -> checkLowering(3, 1)).doesNotThrowAnyException();
     }
 
     @Test
@@ -52,7 +51,7 @@ class ClusterScrubTest {
         isFaultyNodeReachable = false;
         failingRequestType = ScrubRequest.class;
 
-        assertThatThrownBy(new ClusterScrub(client)::requireReadableFiles).hasMessageContaining("node n3");
+        assertThatThrownBy(() -> checkLowering(3, 1)).hasMessageContaining("node n3");
         assertThat(faultyNodeRequests).isEmpty();
     }
 
@@ -60,7 +59,7 @@ class ClusterScrubTest {
     void refusalSuggestsNoRemovalThatWouldLeaveTooFewNodes() {
         isFaultyNodeReachable = false;
 
-        assertThatThrownBy(new ClusterScrub(client)::requireReadableFiles)
+        assertThatThrownBy(() -> checkLowering(3, 1))
                 .hasMessageContaining("empty data directory")
                 .hasMessageNotContaining("remove");
     }
@@ -71,7 +70,7 @@ class ClusterScrubTest {
     void failedStepPreventsASingleCopy(Class<?> requestType) {
         failingRequestType = requestType;
 
-        assertThatThrownBy(new ClusterScrub(client)::requireReadableFiles).hasMessageContaining("node n3");
+        assertThatThrownBy(() -> checkLowering(3, 1)).hasMessageContaining("node n3");
     }
 
     @ParameterizedTest
@@ -106,6 +105,38 @@ class ClusterScrubTest {
                 .isEmpty();
     }
 
+    @Test
+    void threeOfFiveCopiesMustIncludeAVerifiedOne() {
+        statusMembers = createMembers("n1", "n2", "n3", "n4", "n5");
+        failingRequestType = ScrubRequest.RepairDamage.class;
+        faultyIds = List.of("n1", "n2");
+        assertThatCode(() -> checkLowering(5, 3)).doesNotThrowAnyException();
+
+        faultyIds = List.of("n1", "n2", "n3");
+        assertThatThrownBy(() -> checkLowering(5, 3)).hasMessageContaining("damaged or unverified");
+    }
+
+    @Test
+    void unchangedOrInvalidFactorStartsNoVerification() {
+        checkLowering(3, 3);
+        assertThatThrownBy(() -> checkLowering(3, 2)).hasMessageContaining("expected 1, 3 or 5");
+
+        assertThat(faultyNodeRequests).isEmpty();
+    }
+
+    private void checkLowering(int currentFactor, int newFactor) {
+        ClusterSettings settings = ClusterSettings.DEFAULT.withReplicationFactor(currentFactor);
+        new ClusterScrub(client)
+                .requireReadableFiles(
+                        Topology.create(InitialPlacement.create("test", settings, statusMembers)), newFactor);
+    }
+
+    private static List<Member> createMembers(String... nodeIds) {
+        return Stream.of(nodeIds)
+                .map(nodeId -> new Member(nodeId, nodeId + ":1", "z1", nodeId, 1, false))
+                .toList();
+    }
+
     private static Topology createTopology(List<Member> members) {
         ClusterSettings settings =
                 members.size() < 3 ? ClusterSettings.DEFAULT.withReplicationFactor(1) : ClusterSettings.DEFAULT;
@@ -127,13 +158,13 @@ class ClusterScrubTest {
     private NodeReport createReport(Member member) {
         return new NodeReport(
                 member,
-                isFaultyNodeReachable || !member.id().equals(FAULTY_ID)
+                isFaultyNodeReachable || !faultyIds.contains(member.id())
                         ? new Response.NodeStatus(member.id(), "test", 1, 0, List.of(), List.of(), null, 0, null, null)
                         : null);
     }
 
     private Response answerRequest(Object nodeId, Object request) {
-        if (nodeId.equals(FAULTY_ID)) {
+        if (faultyIds.contains((String) nodeId)) {
             faultyNodeRequests.add(request);
             if (failingRequestType.isInstance(request)) {
                 return Response.ErrorResponse.of(errorCode, "the request failed");
