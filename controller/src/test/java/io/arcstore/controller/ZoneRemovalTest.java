@@ -183,6 +183,18 @@ class ZoneRemovalTest {
         cluster.runUntil(() -> cluster.getTopology().findMember("n4") == null);
     }
 
+    @Test
+    void failedNodeCanBeRemovedWhileTooFewNodesRun() {
+        FakeCluster cluster = new FakeCluster(4, 1);
+        cluster.call(new ControllerRequest.ChangeSettings(null, null, 60_000L));
+        failNode(cluster, "n4");
+        cluster.downNodes.add("n3");
+        cluster.runForSeconds(90);
+
+        assertThat(cluster.changeMembers(new RemoveNodes(List.of("n4")))).isNotInstanceOf(Response.ErrorResponse.class);
+        cluster.runUntil(() -> cluster.getTopology().findMember("n4") == null);
+    }
+
     /** Stops a node, and waits until its replicas are rebuilt. */
     private static void failNode(FakeCluster cluster, String nodeId) {
         cluster.downNodes.add(nodeId);
