@@ -8,6 +8,6 @@
 | With one of three nodes dead, the refusal of factor 1 suggested a removal, which was refused too. | A removal needs as many remaining nodes as the old factor. | It suggests a start on an empty directory, or a replacement. | `ClusterScrubTest` |
 | With three of five owners damaged, a change from 5 to 3 deleted both intact copies of some arcs, and 135 of 12,000 documents were lost. | The planner does not know of damage, and the command verified the files only for a factor of 1. | Every lowering verifies them, and is refused if the remaining owners of an arc could all be damaged or unverified. | `ClusterScrubTest` |
 
-**Cost.** A cluster that shrinks below 50 nodes also returns to three owners of the controller. A change from 5 to 3 takes as long as a verification of all files.
+**Cost.** A cluster that shrinks below 50 nodes also returns to three owners of the controller. A change from 5 to 3 takes as long as a verification of all files, and any repair.
 
 **Rejected.** Refusing 3 for a single faulty node, as for 1: five nodes of which one is dead can neither remove it at factor 5 nor lower the factor then.
