@@ -32,6 +32,8 @@ Then n3 is paused, n2 goes back to T, and n1 and n2 start. They serve old docume
 **n1 and n2 cannot detect it.** In a second execution, n2 stays down from T, nothing is written, n3 is paused, and n1 and n2 start at the same moment as in the first.
 n1 has received nothing since its kill in either, n2 has the state of T in both, and n3 is silent in both. The second is a majority whose processes restarted on the same boot,
 which [must serve](../docs/guarantees.md). So the first serves too. Deleting the watermark of n2 is the only input that differs, and the manual asks for it.
+An independent tester checked this, and found two limits. A further running member does detect it. And a client that got those acknowledgements could, if its requests carried the versions that it has seen.
+They carry only an epoch, so P8 is broken while such a client is reachable. That needs state per arc in every client and a new protocol field, and was not built.
 
 **n3 does not repair it.** It proves the rollback of n2, which quarantines its stores. But n1 has entries of a later term by then, so n1 leads and rebuilds n2.
 n3 ignores the appends that contradict its committed entries, as it does those of a deposed leader. A fix may exist. These attempts ran in the simulator, with 60 writes before the restore,
