@@ -15,3 +15,14 @@ It now waits until a topology lists the exited node as removed, or the controlle
 (`StartAfterRemovalIT.startDoesNotTrustATopologyFromBeforeTheRemoval`).
 
 **Cost.** If nodes exit for another reason and leave no controller, the error comes after 30 s.
+
+## The test failed on two cores
+
+A developer's build on two cores failed that test with `timed out after 94 s: node ...: no answer from n3`.
+
+**Cause.** The test ran `cluster start` on the common `ForkJoinPool`, which has one worker on two cores. `TestCluster.signalNode` waits for
+`Process.onExit()`, which completes on the same pool. So the test blocked after it had resumed n1, and n2 and n3 stayed paused until the command
+timed out. The command's error was correct.
+
+**Fix.** The command runs on a virtual thread. So does the reader in `CommandOutputIT.exportContinuesAfterAPageTimesOut`, which also held the worker
+during `signalNode`. Limits, timing and assertions are the same.

@@ -26,7 +26,7 @@ class StartAfterRemovalIT {
             }
 
             CompletableFuture<CommandResult> start =
-                    CompletableFuture.supplyAsync(() -> cluster.run("cluster", "start"));
+                    CompletableFuture.supplyAsync(() -> cluster.run("cluster", "start"), Thread::startVirtualThread);
             Polling.waitUntil(Duration.ofSeconds(20), start::isDone);
             for (String nodeId : currentNodeIds) {
                 cluster.signalNode(nodeId, "CONT");

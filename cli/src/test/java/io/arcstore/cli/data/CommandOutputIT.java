@@ -152,7 +152,7 @@ class CommandOutputIT {
             assertThat(output.readLine()).isEqualTo(records.getFirst());
             cluster.signalNode("n1", "STOP");
             var remainingLines =
-                    CompletableFuture.supplyAsync(() -> output.lines().toList());
+                    CompletableFuture.supplyAsync(() -> output.lines().toList(), Thread::startVirtualThread);
             String firstError = errors.lines()
                     .filter(line -> line.contains("no result from"))
                     .findFirst()
