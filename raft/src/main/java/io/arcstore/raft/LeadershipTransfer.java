@@ -77,10 +77,10 @@ final class LeadershipTransfer {
         String preferredId = replica.getTargetConfiguration().preferredLeader();
         boolean mustLeave = !host.canLead() || !membership.hasNode(replica.self.nodeId());
         boolean isSlow = replica.isSlow();
-        boolean isSuspended = host.isApplySuspended();
+        boolean isBlocked = host.isBlockedByDamage();
         boolean isPreferredReady =
                 preferredId != null && !preferredId.equals(replica.self.nodeId()) && isStable(preferredId);
-        if (!(mustLeave || isSlow || isSuspended || isPreferredReady)
+        if (!(mustLeave || isSlow || isBlocked || isPreferredReady)
                 || !leader.isMembershipCommitted()
                 || membership.isJoint()) {
             return null;
@@ -88,7 +88,7 @@ final class LeadershipTransfer {
         List<String> candidateIds = listCurrentFollowers(membership);
         if (!mustLeave) {
             candidateIds.removeIf(nodeId -> leader.hasApplyBacklog(nodeId)
-                    || !(isSuspended
+                    || !(isBlocked
                             || (isPreferredReady && nodeId.equals(preferredId))
                             || (isSlow && host.getSpeed(nodeId) == NodeSpeed.NORMAL)));
         }

@@ -48,8 +48,11 @@ public interface RaftHost {
     /** Returns whether the state machine is so far behind that, as a leader, this replica would delay its first writes. */
     boolean hasApplyBacklog();
 
-    /** Returns whether the state machine applies no entry until it is repaired, so that any voter without a backlog should lead. */
-    default boolean isApplySuspended() {
+    /**
+     * Returns whether writes wait for a repair of the state machine, so that any voter without a backlog should lead. It must imply
+     * {@link #hasApplyBacklog}, or damaged replicas would transfer the leadership to each other.
+     */
+    default boolean isBlockedByDamage() {
         return false;
     }
 

@@ -75,6 +75,7 @@ final class Participant {
             responder.accept(Response.ErrorResponse.of(
                     ErrorCode.NOT_FOUND, "the leader of arc " + key.arcId() + " has changed"));
         } else if (prepare.writes().stream().anyMatch(machine.getDamage()::preventsApplying)) {
+            replica.recordDamageRefusal();
             responder.accept(errorResponses.createDamaged(key.arcId()));
         } else if (TransactionCoordinator.canAttributeRefusals(context)
                 && !pendingPrepares.containsKey(key)

@@ -102,9 +102,9 @@ final class ArcRaftHost implements RaftHost {
     }
 
     @Override
-    public boolean isApplySuspended() {
+    public boolean isBlockedByDamage() {
         ArcStateMachine machine = replica.findMachine();
-        return machine != null && machine.getDamage().isSuspended();
+        return machine != null && machine.getDamage().isBlockingWrites();
     }
 
     @Override

@@ -370,6 +370,12 @@ public final class ArcReplica {
         context.scheduler().schedule(SUSPENSION_RETRY_NANOS, retry);
     }
 
+    /** Starts a leadership transfer to an intact owner, if there is one, so that the retry of the refused write succeeds. */
+    public void recordDamageRefusal() {
+        Objects.requireNonNull(machine).getDamage().recordRefusedWrite();
+        markDirty();
+    }
+
     /** A damaged replica counts as having one, so that it is the last choice for a leadership. */
     boolean hasApplyBacklog() {
         return (applier != null && applier.hasBacklog()) || getIntegrity() != Integrity.INTACT;

@@ -7,6 +7,7 @@ import java.util.List;
 /** What one replica knows about the damage to its documents. It is not replicated; the store has the marks. */
 public final class ArcDamage {
     private boolean hasMarks;
+    private boolean hasRefusedWrite;
     private boolean isNextEntryUnreadable;
     private boolean isFrozen;
     private boolean isRebuilding;
@@ -28,6 +29,15 @@ public final class ArcDamage {
     /** Returns whether the replica applies no entry, for any cause. */
     public boolean isSuspended() {
         return isNextEntryUnreadable || isFrozen || isRebuilding;
+    }
+
+    /** Returns whether the replica is suspended, or has refused a write because of marks that it still has. */
+    public boolean isBlockingWrites() {
+        return isSuspended() || hasRefusedWrite;
+    }
+
+    public void recordRefusedWrite() {
+        hasRefusedWrite = hasMarks;
     }
 
     public boolean hasMarks() {
@@ -56,6 +66,7 @@ public final class ArcDamage {
     public boolean updateMarks(boolean isMarked) {
         boolean isNew = isMarked && !hasMarks;
         hasMarks = isMarked;
+        hasRefusedWrite &= isMarked;
         isUnrepairable &= isConfirmed();
         return isNew;
     }

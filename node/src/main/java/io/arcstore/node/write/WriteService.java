@@ -264,6 +264,7 @@ public final class WriteService {
             } else if (!write.isRetry() && proposalCount == 0 && isFenced(machine)) {
                 refuse(ErrorCode.DRAINING, machine.createDrainingRefusal().message());
             } else if (machine.getDamage().preventsApplying(write.mutations())) {
+                replica.recordDamageRefusal();
                 onOutcome(errorResponses.describeDamage(write.arcId()));
             } else if (!admitDiskUsage(machine)) {
                 onOutcome(DiskAdmission.createRefusal(write.arcId()));
