@@ -53,11 +53,30 @@ Only a replica in a rebuild and its unopened child arcs are now excused, and onl
 
 - An installation makes the deletion of the old documents durable one flush before the new ones. A crash in between leaves that node without a copy, which was the last intact one if every other owner
   is damaged at a document, the source only since it read it. This breaks the promise about the last copy, in the simulator; we have not shown it on real processes.
-  `InterruptedInstallationTest` has an expected failure, and the same steps with a later crash as its control. No fix was attempted: the import would have to survive a restart, or replace the old documents atomically,
-  which changes the stored format or the recovery of every snapshot.
+  `InterruptedInstallationTest` has an expected failure, and the same steps with a later crash as its control. [Three attempts](#attempts-at-an-installation-that-keeps-a-copy) without a new stored format failed.
 - A replica that is rebuilt before the store has marked its damage can be rebuilt a second time.
 
 Closed since: an arc whose every replica is lost [is created again from a retained range](arcs-without-a-state.md).
+
+## Attempts at an installation that keeps a copy
+
+We built three variants and kept none. Each ran the steps of `InterruptedInstallationTest` with 60 crash times, 10 ms apart, from the moment at which the replica discards its state,
+and with a random prefix of the unflushed batches surviving. The unchanged code lost the last copy in 16 of the 60.
+
+| Variant | Copies lost | Why it failed |
+|---|---|---|
+| Keep the old documents as a retained range through the first flush. Delete them just before the commit of the import. | 7 | The deletion, the import and the new state are still three writes, and a crash can keep only the first ones. All 7 crashes were during the second flush. |
+| Collect the snapshot on the heap. Write the deletion, the documents and the state in one batch. | 0 | An arc has up to 1 GiB by default, and a heap as little as 216 MiB. On three real nodes with `--memory 512m`, a lagging node exited with `OutOfMemoryError` on a snapshot of 300 MB. An earlier build with the ordinary import installed it. |
+| Keep the retained range until the end, and replace its documents in many batches, each with its own deletion. | 0 | In 3 of the 60, the restart found a retained range with a later write but without an earlier one. In 4, it had a version above the range's last version. `ArcRecreator` trusts that number and would serve such a range as a state of the arc. |
+
+The second variant passed 300 seeds and the tests of salvage, damage, skipped splits and planted bugs. Four tests in `InterruptedInstallationTest` and `InterruptedRebuildTest` failed,
+because they need the moment without documents or state that it removes. Limiting it to small arcs would pass the simulator and leave the bug for the others.
+The third was a prototype for the simulator, with one document in each batch. The first and the third ran neither seeds nor other tests.
+
+Not built:
+
+- A range deletion in the imported table file would make the replacement of the documents atomic. `SstFileWriter` of RocksJava 11.8.1 writes only point deletions.
+- The third variant with a stored flag for a mixed range, or an import file that survives a restart with its state. Both need a new stored format.
 
 ## A replayed write after an accepted loss
 
