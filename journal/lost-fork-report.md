@@ -1,16 +1,18 @@
-# A lost report let a fork's gateway stop the valid cluster
+# A lost report lets a fork's gateway stop the valid cluster
 
-**Found by** an independent tester, with real processes and a proxy that reset one connection.
+**Open.** Found by an independent tester, with real processes and a proxy that reset one connection.
 
 **Symptom.** A removed node ran a fork on a copy of its disk, met the valid history, and quarantined its stores. Later a gateway of that fork stopped the valid cluster until `cluster recover`.
 
-**Cause.** Before a quarantine, a node [reports its history](unrecorded-fork-proof.md), so that the valid one ignores the fork's clients. `HistoryProber` took any response for a delivery, also the error of a failed call.
+**Cause.** Before a quarantine, a node [reports its history](unrecorded-fork-proof.md), so that the valid one ignores the fork's clients. `HistoryProber` takes any response for a delivery, also the error of a failed call.
 
-**Fix.** The node repeats the report each second, while its rival stays proven. Only an acceptance, `INVALID_REQUEST` or `FORBIDDEN` ends that. Releases 0.2.0 and 0.3.0 skip the new field and accept the request.
-The report goes only to an address that has confirmed the rival, because another owner's address can belong to a node of the fork.
+**Failed attempt.** The node repeated the report each second, and quarantined its stores only after the answer. An independent tester showed two regressions on real processes, so it was reverted:
 
-**Cost.** If that owner fails just after its confirmation, the node keeps its stores and serves nothing until the owner returns or the controller has other owners.
+- If the owner that had confirmed the rival was lost before the report, the node retried that address for good. `cluster recover` on the valid side was refused, because the fork still answered.
+- The rival is only in memory. A node that restarted before the delivery, while no valid node answered, served old documents and acknowledged writes again. That is worse than the stop.
 
-**Limit.** The receiver answers before the controller has recorded the proof. If every member that has the proof restarts before that, the fork's client still causes the stop.
+Reporting to every owner that has confirmed the rival removed the first regression, but not the second. A restart during the one remaining call, which ends within 3 s, still forgets the rival.
 
-**Tests.** `LostForkReportTest`, `HistoryProberTest`.
+**Not tried.** Quarantine first, keep the report on disk, and repeat it from the empty node. The receiver must then also answer only after the controller has recorded the proof: today it answers before.
+
+**Tests.** In `LostForkReportTest`, `clientOfTheForkDoesNotStopTheValidNode` is an expected failure, and `forkQuarantinesItsStoresAlthoughNoReportIsDelivered` guards against both regressions.

@@ -17,7 +17,7 @@
 | A fork waited for the owners in an outdated topology of its rival. | It kept the first topology. | A later one with other owners replaces it (`RivalTopologyTest`). |
 
 A node of the valid history gets the proof from the frames of the fork's owners, or from the report that a node sends before it quarantines its stores. That report needs `admin`.
-It goes to one owner, and is [repeated until that answers](lost-fork-report.md). The simulator omits it; a review removed its direct delivery to all owners, which no fault could interrupt.
+It is sent once, to one owner, and [can be lost](lost-fork-report.md). The simulator therefore omits it; a review removed its direct delivery to all owners, which no fault could interrupt.
 
 ## A fork's client still stops a cluster that never met the fork
 

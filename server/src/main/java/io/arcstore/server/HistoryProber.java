@@ -30,7 +30,6 @@ final class HistoryProber implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final long MIN_RETRY_MILLIS = 200;
     private static final long MAX_RETRY_MILLIS = 10_000;
-    private static final long REPORT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Less than the time for which the only owner of a restored controller waits for a contact. */
     private static final long ANNOUNCEMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -159,22 +158,13 @@ final class HistoryProber implements AutoCloseable {
         Topology own = Objects.requireNonNull(node.getTopology());
         Request report =
                 new Request.ReportHistory(own.getClusterId(), own.getHistory(), null, /* isSuperseded= */ true);
-        callUntil(List.of(address), report, _ -> true, (_, response) -> {
-            if (!isReportSettled(response)) {
-                loop.schedule(REPORT_RETRY_NANOS, () -> yieldToRival(node, rival, address));
-            } else if (!isClosed && node.getHistoryGuard().isRivalProven()) {
+        callUntil(List.of(address), report, _ -> true, (_, _) -> {
+            if (!isClosed && node.getHistoryGuard().isRivalProven()) {
                 close();
                 loop.reportFailure(new SupersededHistoryException(
                         address, "confirms another history of this cluster, at epoch " + rival.getEpoch()));
             }
         });
-    }
-
-    /** Returns whether the rival has accepted a report, or has refused it in a way that no retry changes. */
-    static boolean isReportSettled(Response response) {
-        return !(response instanceof Response.ErrorResponse error)
-                || error.code() == ErrorCode.INVALID_REQUEST
-                || error.code() == ErrorCode.FORBIDDEN;
     }
 
     /** A node of another cluster says nothing about the later history that its address may have had. */

@@ -3,7 +3,6 @@ package io.arcstore.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ClusterSettings;
-import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.planner.InitialPlacement;
@@ -27,14 +26,6 @@ class HistoryProberTest {
     void nodeOfAnotherClusterConfirmsNoRival() {
         assertThat(HistoryProber.continuesHistory(OWN_RESPONSE, TOPOLOGY)).isTrue();
         assertThat(HistoryProber.continuesHistory(OTHER_RESPONSE, TOPOLOGY)).isFalse();
-    }
-
-    @Test
-    void reportIsRepeatedUnlessItIsAcceptedOrRefusedPermanently() {
-        assertThat(HistoryProber.isReportSettled(new Response.Done())).isTrue();
-        assertThat(ErrorCode.values())
-                .filteredOn(code -> HistoryProber.isReportSettled(Response.ErrorResponse.of(code, "refused")))
-                .containsExactlyInAnyOrder(ErrorCode.INVALID_REQUEST, ErrorCode.FORBIDDEN);
     }
 
     private static TopologyDelta createDelta(String clusterId) {
