@@ -71,13 +71,16 @@ The other owners then repaired the node, and the last copy of the writes after t
 
 **Twin.** A salvage kept the pending files of an owner without repeating its failed save. It now repeats it, or fails.
 
-**Fix, in part.** The entries stay listed after the repair, and hold back checkpoints. A failed save deletes its partial files, and is repeated every 10 s while the disk is not full.
+**Fix, in part.** The entries stay listed after the repair, and hold back checkpoints. A failed save deletes its partial files, and is repeated every 10 s unless the free space is critical.
 A restart needs no new record to find the entries: the first recovery has logged a listing with a loss, whose log ends before them.
 
 **Cost.** Deleted text stays in the log while the save fails. A crash between the repair and the next checkpoint saves the entries again, as a second set `-repaired`.
 
 **Still open.** Once the log has grown by 8 MiB since the failure, the node makes a last attempt, logs an error and resumes its checkpoints. A full disk reserves only 16 MiB for the log,
 and a checkpoint can delete only a prefix of it, so a longer wait would stop the deletes that free the disk. A replica that moves away also gives up its unsaved entries.
+
+**Failed attempt.** Repeating it only on a disk that is not full. An independent tester left a disk full by less than the size of its log, which then kept it full, and every put got `DISK_FULL`.
+A disk that stays critical still keeps its log until deletes or an operator free space.
 
 **Rejected.** Delaying the repair. The replica would then apply no deletes.
 

@@ -130,10 +130,10 @@ final class DisconnectedWrites {
                 .anyMatch(replica -> !replica.listDisconnectedSlices().isEmpty());
     }
 
-    /** An attempt on a full disk would take the space of deletes and compactions. */
+    /** An attempt on a critical disk would take the space of deletes and compactions. A merely full one may need the checkpoint. */
     private boolean isRetryDue() {
         return context.getNanos() - lastFailureNanos >= RETRY_INTERVAL_NANOS
-                && !logStore.getDiskSpace().isFull();
+                && !logStore.getDiskSpace().isCritical();
     }
 
     /** Lets checkpoints resume after a last attempt to save the slices of the repaired replicas. */

@@ -59,6 +59,21 @@ class PendingSavedFilesTest extends DamageScenario {
         assertThat(listSavedValues("n3")).contains(NEW_VALUE);
     }
 
+    /** The log that the unsaved entries retain can be all that keeps the disk full. */
+    @Test
+    void failedSaveIsRepeatedOnADiskThatIsFullButNotCritical() {
+        repairThirdOwnerWhileSavesFail();
+        getDisk("n3").setQuotaExhausted(true);
+        cluster.runFor(5 * SECOND);
+
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+        awaitRepairOfThirdOwner();
+
+        assertThat(hasUnsavedSlices("n3")).isFalse();
+        assertThat(listSavedValues("n3")).contains(NEW_VALUE);
+        getDisk("n3").setQuotaExhausted(false);
+    }
+
     @Test
     void failedSaveDoesNotPreventTheCheckpointsOfAGrowingLog() {
         repairThirdOwnerWhileSavesFail();
