@@ -38,6 +38,8 @@ None is confirmed.
 
 - With several nodes per machine, 3 of 2,191 random layouts at factor 5 shared a machine needlessly, and 58 missed their byte shares.
 - Slow DNS lookups of four hosts at once delay a client's other connections.
+- The retry of a failed save after a log gap may end the node at a new read error, or cause `DISK_FULL` under a hidden quota. Until it succeeds, deleted text stays in the log ([order-of-saved-files.md](order-of-saved-files.md)).
+- A node that was removed while it was down advises an empty data directory at its start, even if it has saved files.
 - A fork's node that restarts before its quarantine forgets the rival, and the receiver of its report answers before the controller has recorded the proof ([lost-fork-report.md](lost-fork-report.md)).
 - Damage that is detected only after the check of a lowering of the factor can still leave an arc without an intact owner.
 - A surviving child of a split that its parent has also lost may block the rows of another lost split ([leaderless-child-of-a-lost-split.md](leaderless-child-of-a-lost-split.md)).
