@@ -10,8 +10,14 @@ so it gets no leadership in this way or as the preferred leader. If all owners a
 
 **Failed attempt.** A transfer as soon as the leader has a mark. The leader then also hands over to an owner whose damage is not detected yet, in an arc without any write.
 Three scenarios of `ArcSalvageTest` and `MissedSalvageTest` failed. Two of them seem to depend on which owner leads. In the third, a former owner with the only intact copy
-no longer supplied it, probably because it lacked the entry of the new term. The causes were not confirmed.
+no longer supplied it, probably because it lacked the entry of the new term. An independent tester traced the first two to message holds of the tests. By the code, any later entry leaves such a former owner's copy only in `saved/`.
 
 **Cost.** The first patch of each such arc waits for one transfer and a retry. The target can be an owner whose damage is not reported yet; it hands over in turn.
 
 **Test.** `DamagedLeaderTest`.
+
+## Open: the same key is damaged on all owners
+
+An independent tester damaged one key on all three owners, of which only the leader had a mark. The new leader logged the retry of a patch of that key, which suspended all three, and plain puts got `DATA_DAMAGED` too.
+Before the fix, a marked leader refused that patch and the puts went on; an unmarked leader should have logged it then as well. The fix stays, because the earlier bug took only one damaged node.
+`putSucceedsAfterAPatchThatNoOwnerCanApply` is an expected failure.

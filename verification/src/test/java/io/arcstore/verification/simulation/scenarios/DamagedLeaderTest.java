@@ -3,11 +3,14 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +41,22 @@ class DamagedLeaderTest extends DamageScenario {
     }
 
     @Test
+    @ExpectedFailure("error of the put")
+    void putSucceedsAfterAPatchThatNoOwnerCanApply() {
+        MessageHold sources = markWithoutRebuild(List.of("n1"));
+        damageOrders("n2", 2, 3);
+        damageOrders("n3", 3, 4);
+        assertThat(awaitErrorCode(patchOrders(1, 2, 3))).isNotNull();
+
+        ErrorCode errorCode = awaitErrorCode(client.put(PROFILE, NEW_VALUE));
+        sources.release();
+        callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
+        awaitRepair();
+
+        assertThat(errorCode).as("error of the put").isNull();
+    }
+
+    @Test
     void participantOfABatchTransfersItsLeadership() {
         long childId = splitBefore(getOrder(1));
         cluster.runFor(5 * SECOND);
@@ -47,8 +66,8 @@ class DamagedLeaderTest extends DamageScenario {
     }
 
     /** Holds the replies that name a snapshot source, which delays the rebuild as a queue of other arcs does. */
-    private void markWithoutRebuild(List<String> nodeIds) {
-        holdMessages(envelope -> envelope.message() instanceof PeerMessage.CallReply reply
+    private MessageHold markWithoutRebuild(List<String> nodeIds) {
+        MessageHold sources = holdMessages(envelope -> envelope.message() instanceof PeerMessage.CallReply reply
                 && reply.response() instanceof RepairResponse.IntervalContents);
         nodeIds.forEach(nodeId -> getStore(nodeId)
                 .injectDamage(0, new Interval(getPosition(1), getPosition(1).getSuccessor())));
@@ -60,6 +79,7 @@ class DamagedLeaderTest extends DamageScenario {
                     () -> inspector.findReplica(nodeId, arcId).getIntegrity() != Integrity.INTACT);
         }
         cluster.runFor(SECOND);
+        return sources;
     }
 
     private void assertPutsSucceedInOneTerm() {
