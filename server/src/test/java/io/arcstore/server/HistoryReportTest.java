@@ -82,11 +82,7 @@ class HistoryReportTest {
     void historyThatANodeHasSignedIsEvidenceAgainstAnOldDisk() throws Exception {
         Member member = members.getFirst();
         nodes.stopNode(member);
-        assertThat(new ProcessBuilder("cp", "-a", "current", "copy")
-                        .directory(directory.toFile())
-                        .start()
-                        .waitFor())
-                .isZero();
+        nodes.copyDirectory("current", "copy");
         nodes.startNode("current", member, List.of(), TOKEN);
         createToken("b");
         writer.fetchTopology();

@@ -145,11 +145,7 @@ class LostForkReportTest {
         nodes.createCluster("current", List.of(member), TOKEN);
         nodes.getNode(member).getClient().put("users/1", new byte[] {'1'});
         nodes.stopNode(member);
-        assertThat(new ProcessBuilder("cp", "-a", "current", "copy")
-                        .directory(directory.toFile())
-                        .start()
-                        .waitFor())
-                .isZero();
+        nodes.copyDirectory("current", "copy");
         nodes.startNode("current", member, List.of(), TOKEN);
     }
 

@@ -1,5 +1,7 @@
 package io.arcstore.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ClusterSettings;
@@ -55,6 +57,14 @@ final class TestNodes {
     }
 
     /** The suffix keeps the watermarks of concurrent tests apart. */
+    void copyDirectory(String sourceName, String targetName) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("cp", "-a", sourceName, targetName)
+                        .directory(directory.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
     String getClusterId(String clusterName) {
         return clusterName + "-" + clusterIdSuffix;
     }
