@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import tools.jackson.core.exc.JacksonIOException;
 
 /** The subdirectory {@code saved} of a data directory. Only an operator deletes its permanent files. */
 public final class SavedDirectory implements SavedFiles {
@@ -80,7 +81,7 @@ public final class SavedDirectory implements SavedFiles {
                         line.json().clone()));
                 stream.flush();
                 channel.force(true);
-            } catch (IOException | UncheckedIOException failure) {
+            } catch (IOException | UncheckedIOException | JacksonIOException failure) {
                 // A partial line would fail the import of the file.
                 channel.truncate(initialSize);
                 throw new IOException("cannot append to " + parent.resolve(fileName), failure);

@@ -2,6 +2,7 @@ package io.arcstore.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.PositionCodec;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,20 @@ class SavedDirectoryTest {
 
             assertThat(directory.resolve("saved/pending")).isEmptyDirectory();
         });
+    }
+
+    /** The buffer fills while the JSON generator writes a coordinate. */
+    @Test
+    void fullDiskIsAnIoExceptionForSmallDocumentsToo() throws IOException {
+        Path savedDirectory = Files.createDirectories(SavedDirectory.resolvePath(directory));
+        Files.createSymbolicLink(savedDirectory.resolve("full.jsonl"), Path.of("/dev/full"));
+        Coordinate coordinate = Coordinate.parse("users/" + "1".repeat(900));
+        Line line = new Line(PositionCodec.encode(coordinate, RootDepths.DEFAULT), "document", "1".getBytes(UTF_8));
+
+        assertThatThrownBy(
+                        () -> new SavedDirectory(directory).appendLines("full", false, Collections.nCopies(100, line)))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("cannot append");
     }
 
     @Test
