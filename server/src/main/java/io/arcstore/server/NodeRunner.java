@@ -151,11 +151,12 @@ public final class NodeRunner {
         }
     }
 
-    /** RocksDB reports ENOENT only as text. */
-    private static boolean isMissingFile(Throwable failure) {
+    /** RocksDB reports ENOENT only as text, and a missing CURRENT file with a text of its own. */
+    static boolean isMissingFile(Throwable failure) {
         Throwable cause = failure.getCause();
         return failure instanceof NoSuchFileException
                 || String.valueOf(failure.getMessage()).contains("No such file or directory")
+                || String.valueOf(failure.getMessage()).contains("does not exist (create_if_missing is false)")
                 || (cause != null && isMissingFile(cause));
     }
 }

@@ -146,6 +146,16 @@ class NodeRunnerTest {
                         error -> assertThat(error.message()).contains("would report those documents as absent"));
     }
 
+    /** A salvage that races with the deletion of the stores fails with this message of RocksDB. */
+    @Test
+    void missingCurrentFileCountsAsAMissingFile() {
+        IOException failure = new IOException("stores/documents/CURRENT: does not exist (create_if_missing is false)");
+
+        assertThat(NodeRunner.isMissingFile(failure)).isTrue();
+        assertThat(NodeRunner.isMissingFile(new IOException("Input/output error")))
+                .isFalse();
+    }
+
     @Test
     void reopeningOfTheStoresReleasesThePreviousServer(@TempDir Path removed) throws Exception {
         TestNode node = new TestNode(member, directory, List.of());
